@@ -30,7 +30,12 @@ const OWN_VERSION_SQL = `
 export interface QueryConfig {
   text: string;
   values?: unknown;
-  types?: unknown;
+  types?: TypeParsers;
+  binary?: boolean;
+}
+
+interface TypeParsers {
+  getTypeParser(typeId: number, format: string): (text: string) => unknown;
 }
 
 interface QueryResult {
@@ -45,14 +50,32 @@ interface Column {
   keys: string | null;
 }
 
+/** A value of a locked row. */
+interface CurrentValue {
+  typeId: number;
+  text: string | null;
+  /** The result of the client's parser. */
+  parsed: unknown;
+}
+
+type ReadRow = (string | null | undefined)[];
+
+type CurrentRow = Map<string, CurrentValue>;
+
 /** What one query has returned. */
 interface Read {
+  /** Whether its values were current, and cannot change again. */
+  isLocking: boolean;
+  /** The query's own, which replace the client's. */
+  types: TypeParsers | undefined;
+  /** Empty if the columns of a row need not belong to one row of their table. */
+  tableNames: string[];
   /** Its tokens, without quotes. */
   names: string[];
   equalities: Map<string, string>;
   /** The index in each row of a column, by the result of `formatColumnId`. */
   indexesByColumnId: Map<string, number>;
-  rows: (string | null | undefined)[][];
+  rows: ReadRow[];
 }
 
 /**
@@ -91,16 +114,16 @@ export class LostUpdateCheck {
         keys.push(isArray ? index : name);
       }
     }
-    if (!effects.isPlainQuery && statement.tokens.includes("for")) {
-      // The application now has current values, which cannot change again.
-      for (const read of this.#reads) {
-        indexesByColumnId.forEach((_, columnId) => read.indexesByColumnId.delete(columnId));
-      }
-    } else if (
+    const isLocking = !effects.isPlainQuery && statement.tokens.includes("for");
+    const isRecognized =
       statement.tokens[0] === "select" &&
-      !statement.tokens.some((token) => EXCLUDED_TOKENS.has(token))
-    ) {
+      query.binary !== true &&
+      !statement.tokens.some((token) => EXCLUDED_TOKENS.has(token));
+    if (isLocking || isRecognized) {
       this.#addRead({
+        isLocking,
+        types: query.types,
+        tableNames: isRecognized ? statement.listTableNames() : [],
         names: statement.tokens.map(removeQuotes),
         equalities: statement.parseEqualities(),
         indexesByColumnId,
@@ -118,7 +141,9 @@ export class LostUpdateCheck {
       !effects.callsUnknownCode
         ? new RowStatement(query.text, query.values).parseReplacement()
         : undefined;
-    const reads = this.#reads.filter((read) => update !== undefined && mayHaveRead(read, update));
+    const reads = this.#reads.filter(
+      (read) => update !== undefined && !read.isLocking && mayHaveRead(read, update),
+    );
     if (update === undefined || reads.length === 0) {
       return undefined;
     }
@@ -137,18 +162,31 @@ export class LostUpdateCheck {
     if (replacedColumns.length === 0 || wholeKeys.length === 0) {
       return undefined;
     }
-    const names = new Set([...replacedColumns, ...wholeKeys.flat()].map(quoteName));
-    const { rows } = (await this.#branch.runQuery({
-      text: `SELECT CAST(xmin AS text), ${[...names].join(", ")} ${update.sourceSql} LIMIT ${String(MAX_ROW_COUNT)} FOR NO KEY UPDATE`,
+    const columns = [...new Set([...replacedColumns, ...wholeKeys.flat()])];
+    // Unlike a cast, concat returns the text that a parser gets.
+    const columnsSql = columns
+      .map(quoteName)
+      .map((name) => `${name}, CASE WHEN ${name} IS NOT NULL THEN pg_catalog.concat(${name}) END`);
+    const { fields, rows } = (await this.#branch.runQuery({
+      text: `SELECT ${columnsSql.join(", ")}, CAST(xmin AS text) ${update.sourceSql} LIMIT ${String(MAX_ROW_COUNT)} FOR NO KEY UPDATE`,
       values: update.sourceValues,
-      types: query.types,
+      rowMode: "array",
     })) as QueryResult;
     for (const row of rows) {
-      const isChanged = replacedColumns.some((column) => {
-        const readValue = findLatestValue(reads, wholeKeys, row, column);
-        return readValue !== undefined && readValue !== formatValue(row[column.name]);
-      });
-      if (isChanged && !(await this.#isOwnVersion(row.xmin))) {
+      const current: CurrentRow = new Map(
+        columns.map(({ name }, index) => [
+          name,
+          {
+            typeId: fields[2 * index]?.dataTypeID ?? 0,
+            parsed: row[2 * index],
+            text: row[2 * index + 1] as string | null,
+          },
+        ]),
+      );
+      const isChanged = replacedColumns.some((column) =>
+        isLatestReadStale(this.#reads, update, wholeKeys, current, column),
+      );
+      if (isChanged && !(await this.#isOwnVersion(row[2 * columns.length]))) {
         return update.tableName;
       }
     }
@@ -169,46 +207,81 @@ export class LostUpdateCheck {
 }
 
 /** A query that joins the table with itself can mix the columns of two rows. */
-function mayHaveRead({ names }: Read, { tableName, columnNames }: Replacement): boolean {
-  const references = names.filter(
-    (name, index) =>
-      name === tableName &&
-      names[index + 1] !== "." &&
-      /^(?:from|join|only|[,.(])$/.test(names[index - 1] ?? ""),
-  );
+function mayHaveRead(
+  { names, tableNames }: Read,
+  { tableName, columnNames }: Replacement,
+): boolean {
   return (
-    references.length === 1 && names.some((name) => name === "*" || columnNames.includes(name))
+    tableNames.filter((name) => name === tableName).length === 1 &&
+    names.some((name) => name === "*" || columnNames.includes(name))
   );
 }
 
-/** Returns the latest read of `column` in the row that has one of the unique `keys` of `current`. */
-function findLatestValue(
+/** Compares `column` of `current` with its latest read, which it finds by one of the unique `keys`. */
+function isLatestReadStale(
   reads: Read[],
+  update: Replacement,
   keys: Column[][],
-  current: Record<string, unknown>,
+  current: CurrentRow,
   column: Column,
-): string | null | undefined {
-  for (const read of reads) {
-    const valueIndex = findIndex(read, column);
-    for (const key of keys) {
-      const parts = key.map((part) => ({
-        index: findIndex(read, part),
-        constant: read.equalities.get(part.name),
-        expected: formatValue(current[part.name]),
-      }));
-      const row = read.rows.find((values) =>
-        parts.every(
-          ({ index, constant, expected }) =>
-            typeof expected === "string" &&
-            (index === undefined ? constant : values[index]) === expected,
-        ),
+): boolean {
+  for (const read of reads.filter((each) => findIndex(each, column) !== undefined)) {
+    const isRecognized = mayHaveRead(read, update);
+    const compareValue = createComparison(read, current, column);
+    const keyComparisons = keys.map((key) =>
+      key.map((part) => createComparison(read, current, part, true)),
+    );
+    if (read.isLocking) {
+      const comparisons = [compareValue, ...keyComparisons.flat()];
+      const mayBeCurrent = (row: ReadRow) => comparisons.every((compare) => compare(row) !== false);
+      if (!isRecognized || read.rows.some(mayBeCurrent)) {
+        return false;
+      }
+    } else if (isRecognized) {
+      const row = read.rows.find((each) =>
+        keyComparisons.some((key) => key.every((compare) => compare(each) === true)),
       );
-      if (row !== undefined && valueIndex !== undefined) {
-        return row[valueIndex];
+      if (row !== undefined) {
+        return compareValue(row) === false;
       }
     }
   }
-  return undefined;
+  return false;
+}
+
+/** Its result tells whether a row of `read` has the current value of `column`, if that is known. */
+function createComparison(
+  read: Read,
+  current: CurrentRow,
+  column: Column,
+  isKey = false,
+): (row: ReadRow) => boolean | undefined {
+  const value = current.get(column.name);
+  const index = findIndex(read, column);
+  if (value === undefined || (isKey && value.text === null)) {
+    return () => undefined;
+  } else if (index === undefined) {
+    const constant = read.equalities.get(column.name);
+    // Except for an integer, a constant can have another spelling than the server's.
+    const isComparable =
+      constant === value.text ||
+      /^[1-9]\d*\/[1-9]\d*$/.test(`${constant ?? ""}/${value.text ?? ""}`);
+    return () => (isComparable ? constant === value.text : undefined);
+  }
+  const expected = formatCurrentValue(value, read.types);
+  return (row) =>
+    expected === undefined || row[index] === undefined ? undefined : row[index] === expected;
+}
+
+function formatCurrentValue(
+  { typeId, text, parsed }: CurrentValue,
+  types: TypeParsers | undefined,
+): string | null | undefined {
+  try {
+    return formatValue(types && text !== null ? types.getTypeParser(typeId, "text")(text) : parsed);
+  } catch {
+    return undefined;
+  }
 }
 
 function findIndex(read: Read, column: Column): number | undefined {

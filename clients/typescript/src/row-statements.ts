@@ -38,6 +38,39 @@ export class RowStatement {
     this.#values = Array.isArray(values) ? values : [];
   }
 
+  /** Returns the name of each table in a `FROM` clause, without its schema and quotes. */
+  listTableNames(): string[] {
+    const names: string[] = [];
+    /** The current clause of each open parenthesis, and of the statement. */
+    const clauses = [""];
+    let isTableExpected = false;
+    for (const [index, token] of this.tokens.entries()) {
+      const clause = clauses.at(-1);
+      if (token === "(" || token === "[") {
+        clauses.push(isTableExpected ? "from" : "");
+      } else if (token === ")" || token === "]") {
+        clauses.pop();
+        isTableExpected = false;
+      } else if (token === "from" && clause === "select" && this.tokens[index - 1] !== "distinct") {
+        clauses[clauses.length - 1] = token;
+        isTableExpected = true;
+      } else if (["select", "where", ...CLAUSE_KEYWORDS].includes(token)) {
+        clauses[clauses.length - 1] = token;
+        isTableExpected = false;
+      } else if (token === "join" || token === "table" || (token === "," && clause === "from")) {
+        isTableExpected = true;
+      } else if (
+        isTableExpected &&
+        !/^(?:only|lateral|\.)$/.test(token) &&
+        this.tokens[index + 1] !== "."
+      ) {
+        names.push(removeQuotes(token));
+        isTableExpected = false;
+      }
+    }
+    return names;
+  }
+
   /** Returns the constants to which a query of one table limits columns, as text. */
   parseEqualities(): Map<string, string> {
     const equalities = new Map<string, string>();
@@ -55,7 +88,10 @@ export class RowStatement {
       range = [range[0] + 1, range[1] - 1];
     }
     for (const [startIndex, endIndex] of this.#splitRange(range, "and")) {
-      const nameIndex = this.tokens[startIndex + 1] === "." ? startIndex + 2 : startIndex;
+      let nameIndex = startIndex;
+      while (this.tokens[nameIndex + 1] === ".") {
+        nameIndex += 2;
+      }
       const [name = "", operator, constant = ""] = this.tokens.slice(nameIndex, endIndex);
       if (endIndex === nameIndex + 3 && operator === "=" && CONSTANT.test(constant)) {
         const value = constant.startsWith("$") ? this.#getValue(constant) : removeQuotes(constant);
@@ -103,7 +139,10 @@ export class RowStatement {
       .map(removeQuotes)
       .filter(
         (_, index, names) =>
-          index >= assignments[0] && index < endIndex && names[index - 2] !== "excluded",
+          index >= assignments[0] &&
+          index < endIndex &&
+          names[index - 2] !== "excluded" &&
+          names[index + 1] !== ".",
       );
     const columnNames = [];
     for (const range of this.#splitRange(assignments, ",")) {
@@ -148,7 +187,9 @@ export class RowStatement {
       if (value === undefined || value[1] !== value[0] + 1 || !CONSTANT.test(joinTokens(value))) {
         return undefined;
       }
-      conditions.push(`${name} = ${this.#formatRange(value, values)}`);
+      // An insert casts a number to the column's type, and a comparison casts only a string.
+      const sql = this.#formatRange(value, values);
+      conditions.push(`${name} = ${/^\d+$/.test(sql) ? `'${String(BigInt(sql))}'` : sql}`);
     }
     return this.tokens[index] === "do"
       ? `FROM ${tableSql} WHERE ${conditions.join(" AND ")}`

@@ -534,6 +534,15 @@ async function runBesideDebit(pool: pg.Pool, statements: string[]): Promise<void
 for (const [query = "", ...writes] of [
   [QUERY_SQL, REPLACE_SQL],
   [QUERY_SQL, INSERT_SQL, "BEGIN", REPLACE_SQL],
+  [QUERY_SQL, INSERT_SQL, "SELECT amount FROM entry WHERE name <> $1 FOR UPDATE", REPLACE_SQL],
+  [
+    QUERY_SQL,
+    INSERT_SQL,
+    "UPDATE entry SET amount = 99 WHERE name <> $1",
+    "SELECT * FROM entry WHERE name <> $1 FOR UPDATE",
+    REPLACE_SQL,
+  ],
+  ["SELECT public.entry.amount FROM public.entry WHERE public.entry.name = $1", REPLACE_SQL],
   ["SELECT * FROM entry", "UPDATE entry SET amount = 5"],
   ["SELECT e.name AS a, e.amount AS b FROM entry e LEFT JOIN payment ON true", REPLACE_SQL],
   [QUERY_SQL, "UPDATE public.entry AS e SET amount = '5'::int WHERE e.name IN ($1, 'x') -- text"],
@@ -565,6 +574,31 @@ test("Drizzle does not replace a stale value", async () => {
   });
   assert.deepEqual(rows, ["wallet 99"]);
 });
+
+test("a column with the name of its table is checked", async () => {
+  await observer.query(
+    "CREATE TABLE stock (id text PRIMARY KEY, stock int); INSERT INTO stock VALUES ('1', 9)",
+  );
+  const { failure } = await observeRun("global", async (pool) => {
+    await pool.query("SELECT id, stock FROM stock ORDER BY id, stock");
+    await observer.query("UPDATE stock SET stock = 8");
+    await pool.query("UPDATE stock SET stock = 5 WHERE stock.id = '1'");
+  });
+  assert.match(failure ?? "a commit", /another transaction has changed/);
+});
+
+for (const isStale of [false, true]) {
+  test(`a query's own parser does not change the check, with isStale ${String(isStale)}`, async () => {
+    const types = {
+      getTypeParser: () => (value: string) => `parsed ${value}`,
+    } as pg.CustomTypesConfig;
+    const { rows } = await observeRun("global", async (pool) => {
+      await pool.query({ text: "SELECT * FROM entry", types });
+      await runBesideDebit(pool, [...(isStale ? [CONCURRENT_DEBIT] : []), REPLACE_SQL]);
+    });
+    assert.deepEqual(rows, [isStale ? "wallet 99" : "wallet 5"]);
+  });
+}
 
 test("a lazy query runs in the scope of the function that returns it", async () => {
   const entry = pgTable("entry", { name: text() });
@@ -600,6 +634,17 @@ for (const statements of [
   [QUERY_SQL, CONCURRENT_DEBIT, "UPDATE tenant.entry SET amount = 5 WHERE name = $1"],
   ["SELECT name, amount + 1 AS amount FROM entry", CONCURRENT_DEBIT, REPLACE_SQL],
   [QUERY_SQL, OWN_DEBIT_SQL, REPLACE_SQL],
+  [
+    QUERY_SQL,
+    "INSERT INTO entry (name, amount) VALUES (42, 5) ON CONFLICT (name) DO UPDATE SET amount = 5",
+  ],
+  [
+    QUERY_SQL,
+    CONCURRENT_DEBIT,
+    INSERT_SQL,
+    "SELECT a.amount, b.* FROM entry a, entry b WHERE a.name = $1 AND b.name <> $1 FOR UPDATE",
+    REPLACE_SQL,
+  ],
   [QUERY_SQL, "BEGIN", OWN_DEBIT_SQL, "COMMIT", "BEGIN", REPLACE_SQL, "COMMIT"],
   ["BEGIN", "SAVEPOINT a", OWN_DEBIT_SQL, QUERY_SQL, "ROLLBACK TO a", REPLACE_SQL, "COMMIT"],
   [INSERT_SQL, "SELECT a.name, b.amount FROM entry a, entry b WHERE a.name <> b.name", REPLACE_SQL],

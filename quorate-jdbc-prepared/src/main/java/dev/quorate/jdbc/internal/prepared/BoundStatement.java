@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the setter's call for each parameter's index
  * @param settings those of its logical connection
+ * @param filter the clauses of the update that {@link #splitByKey} has split without a lock
  */
 record BoundStatement(
-    RowStatement shape, Map<Integer, DriverCall> parameters, Map<String, DriverCall> settings) {
-  private static final Method SET_OBJECT = findSetter();
+    RowStatement shape,
+    Map<Integer, DriverCall> parameters,
+    Map<String, DriverCall> settings,
+    RowStatement.@Nullable Source filter) {
+  private static final Method SET_OBJECT = findSetter(int.class, Object.class);
+  private static final Method SET_TYPED_OBJECT = findSetter(int.class, Object.class, int.class);
 
   /** Returns a name that differs between the tables of two tenants. */
   String formatTable() {
@@ -55,27 +62,41 @@ record BoundStatement(
   /** Returns {@code columns} of the row that the conditions select, or null unless there is one. */
   @Nullable List<@Nullable Object> queryRow(
       Connection connection, List<String> columns, String lockClause) throws SQLException {
+    // The row may have changed while the lock was awaited.
+    RowStatement.Source source = lockClause.isEmpty() ? null : filter;
     StringJoiner sql =
         new StringJoiner(
             " AND ",
-            "SELECT " + String.join(", ", columns) + " FROM " + shape.table() + " WHERE ",
+            "SELECT "
+                + String.join(", ", columns)
+                + " FROM "
+                + (source == null ? shape.table() : source.tableSql())
+                + " WHERE ",
             " LIMIT 2" + lockClause);
     shape.conditions().forEach((column, constant) -> sql.add(column + " = " + constant.sql()));
     List<Integer> parameterIndexes =
         shape.conditions().values().stream()
             .filter(constant -> constant.sql().equals("?"))
             .map(RowStatement.Constant::parameterIndex)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (source != null) {
+      sql.add("(" + source.conditionSql() + ")");
+      parameterIndexes.addAll(source.parameterIndexes());
+    }
     List<List<@Nullable Object>> rows = queryRows(connection, sql.toString(), parameterIndexes);
     return rows.size() == 1 ? rows.get(0) : null;
   }
 
   /**
-   * Locks up to {@code maxRowCount} rows of an update, and returns an update by {@code keyColumns}
-   * for each.
+   * Selects up to {@code maxRowCount} rows of an update, and returns an update by {@code
+   * keyColumns} for each. The key's parameters have negative indexes.
    */
   List<BoundStatement> splitByKey(
-      Connection connection, List<String> keyColumns, String lockClause, int maxRowCount)
+      Connection connection,
+      List<String> keyColumns,
+      String lockClause,
+      int maxRowCount,
+      boolean needsUntypedStrings)
       throws SQLException {
     RowStatement.Source source = shape.source();
     if (source == null || !source.parameterIndexes().stream().allMatch(this::isRepeatable)) {
@@ -83,21 +104,32 @@ record BoundStatement(
     }
     Map<String, RowStatement.Constant> conditions = new LinkedHashMap<>();
     keyColumns.forEach(
-        column -> conditions.put(column, new RowStatement.Constant("?", conditions.size() + 1)));
+        column -> conditions.put(column, new RowStatement.Constant("?", -conditions.size() - 1)));
     RowStatement keyedShape =
         new RowStatement(
             /* isUpdate= */ true, shape.table(), shape.columns(), conditions, /* source= */ null);
     String sql =
-        "SELECT %s FROM %s LIMIT %s%s"
-            .formatted(String.join(", ", keyColumns), source.sql(), maxRowCount, lockClause);
+        "SELECT %s FROM %s WHERE %s LIMIT %s%s"
+            .formatted(
+                String.join(", ", keyColumns),
+                source.tableSql(),
+                source.conditionSql(),
+                maxRowCount,
+                lockClause);
     List<BoundStatement> updates = new ArrayList<>();
     for (List<@Nullable Object> key : queryRows(connection, sql, source.parameterIndexes())) {
-      Map<Integer, DriverCall> setters = new HashMap<>();
+      Map<Integer, DriverCall> setters = new HashMap<>(parameters);
       for (int index = 1; index <= key.size(); index++) {
+        Object value = key.get(index - 1);
         setters.put(
-            index, new DriverCall(SET_OBJECT, new @Nullable Object[] {index, key.get(index - 1)}));
+            -index,
+            needsUntypedStrings && value instanceof String
+                ? new DriverCall(
+                    SET_TYPED_OBJECT, new @Nullable Object[] {index, value, Types.OTHER})
+                : new DriverCall(SET_OBJECT, new @Nullable Object[] {index, value}));
       }
-      updates.add(new BoundStatement(keyedShape, setters, settings));
+      updates.add(
+          new BoundStatement(keyedShape, setters, settings, lockClause.isEmpty() ? source : null));
     }
     return List.copyOf(updates);
   }
@@ -133,9 +165,9 @@ record BoundStatement(
     }
   }
 
-  private static Method findSetter() {
+  private static Method findSetter(Class<?>... parameterTypes) {
     try {
-      return PreparedStatement.class.getMethod("setObject", int.class, Object.class);
+      return PreparedStatement.class.getMethod("setObject", parameterTypes);
     } catch (NoSuchMethodException failure) {
       throw new LinkageError("PreparedStatement has no setObject", failure);
     }

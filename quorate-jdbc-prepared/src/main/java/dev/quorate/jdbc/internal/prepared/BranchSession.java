@@ -42,7 +42,7 @@ final class BranchSession {
     this.database = database;
     this.connection = connection;
     settings = new SessionSettings(connection, database.dialect);
-    values = new SessionValues(connection, database.dialect);
+    values = new SessionValues(settings);
   }
 
   boolean isBegun() {

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.Condition;
@@ -62,6 +63,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
 
   /** Whether the owner began at the savepoint, and not with the branch. */
   private boolean hasSavepoint;
+
+  private Runnable savepointSchemaState = () -> {};
 
   /** Whether it counts towards the {@link BranchLimit}. */
   private boolean isCounted;
@@ -164,7 +167,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         return;
       } else if (transaction.equals(owner) && hasSavepoint) {
         Queries.executeSql(getConnection(), "ROLLBACK TO SAVEPOINT " + SAVEPOINT_NAME);
-        getSession().settings.recordRollback();
+        savepointSchemaState.run();
       } else if (transaction.equals(owner)) {
         getSession().rollBackTransaction();
         hasWrite = false;
@@ -238,7 +241,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       lostUpdates.forgetRows(0);
     }
     if (owner != null && !owner.isAutoCommit && !name.isEmpty()) {
-      owner.localSettings.recordChange(database.dialect, getConnection(), name, isLocal);
+      owner.localSettings.recordChange(getSession().settings, name, isLocal);
     }
     if (!isLocal && !name.isEmpty()) {
       getSession().values.recordChange(name);
@@ -444,9 +447,15 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         throw SqlStates.createRefusal(
             "reading the generated key or the diagnostics of a statement after another connection has used the prepared branch. Use getGeneratedKeys, or run both statements in one local transaction");
       }
+      if (mayHavePendingTriggers
+          && database.dialect.abortsOnFailure()
+          && getSession().values.needsSwap(transaction.connection)) {
+        // They need the values of the connection that has written.
+        LocalSettings.fireDeferredTriggers(getConnection());
+        mayHavePendingTriggers = false;
+      }
       if (getSession().values.switchUser(transaction.connection)) {
         lostUpdates.forgetRows(0);
-        getSession().settings.recordRollback();
         getSession().settings.applySettings(transaction.connection.getSettings());
       }
       boolean hasFiredTriggers = tryFireEarlierTriggers(transaction, effects);
@@ -499,7 +508,6 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         LocalSettings.fireDeferredTriggers(getConnection());
       }
       transaction.localSettings.restoreSettings();
-      getSession().settings.recordRollback();
     } catch (SQLException failure) {
       failBranch("a local commit failed with SQLSTATE " + failure.getSQLState());
       throw failure;
@@ -519,6 +527,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       // Any other statement is never rolled back alone, and keeps its predecessor's diagnostics.
       database.dialect.moveSavepoint(getConnection(), SAVEPOINT_NAME, hasSavepoint);
       hasSavepoint = true;
+      savepointSchemaState = getSession().settings.saveSchemaState();
     }
   }
 
@@ -528,6 +537,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     }
     Connection branchConnection = getConnection();
     isolation = firstIsolation;
+    lostUpdates.setIsolation(isolation);
     BranchStart start =
         registration.createStart(
             isolation == database.defaultIsolation ? null : formatIsolation(isolation));
@@ -622,7 +632,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   }
 
   /** Returns whether the rollback of {@code transaction} drops a write, or the attempt of one. */
-  private boolean losesWrite(LocalTransaction transaction) {
+  private boolean losesWrite(LocalTransaction transaction) throws SQLException {
     if (transaction.access == Access.WRITE || !transaction.equals(owner)) {
       return transaction.access.mayWrite();
     }
@@ -630,12 +640,23 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     if (!database.dialect.detectsWrites()) {
       return isUnknown && !transaction.isImplicit;
     } else if (isUnknown || getSession().isExposed()) {
-      return database.dialect.mayHaveWritten(getConnection(), hasSavepoint);
+      return findOwnWrite().orElse(true);
     }
     // A view or an operator can write. The server cannot tell that from a row lock.
     return transaction.access == Access.READ
         && !transaction.hasFailedStatement
-        && database.dialect.findWrite(getConnection(), hasSavepoint).orElse(false);
+        && findOwnWrite().orElse(false);
+  }
+
+  /**
+   * Precedes the owner's rollback, which it may perform. The first local transaction can have left
+   * savepoints open, whose writes {@link PreparedDialect#findWrite} reports too.
+   */
+  private Optional<Boolean> findOwnWrite() throws SQLException {
+    Optional<Boolean> mayHaveWritten = database.dialect.findWrite(getConnection(), hasSavepoint);
+    return hasSavepoint && mayHaveWritten.orElse(false)
+        ? Optional.of(database.dialect.rollBackWrites(getConnection(), SAVEPOINT_NAME))
+        : mayHaveWritten;
   }
 
   /** Returns whether a positive {@link #losesWrite} holds only if one of its routines can write. */

@@ -61,14 +61,13 @@ final class LocalSettings {
   }
 
   /** Precedes a change of {@code settingName}. One that is not local outlasts the commit. */
-  void recordChange(
-      PreparedDialect dialect, Connection connection, String settingName, boolean isLocal)
+  void recordChange(SessionSettings session, String settingName, boolean isLocal)
       throws SQLException {
     String name = settingName.toLowerCase(Locale.ROOT);
     if (!isLocal) {
       settings.removeIf(each -> each.name().equals(name));
     } else if (settings.stream().noneMatch(each -> each.name().equals(name))) {
-      settings.addFirst(new Setting(name, dialect.saveValue(connection, name, /* copyIndex= */ 0)));
+      settings.addFirst(new Setting(name, session.saveValue(name, /* copyIndex= */ 0)));
     }
   }
 

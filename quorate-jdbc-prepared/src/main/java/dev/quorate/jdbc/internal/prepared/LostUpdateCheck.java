@@ -96,6 +96,9 @@ final class LostUpdateCheck {
   private long readRowCount;
   private boolean isExposed;
 
+  /** See {@link PreparedDialect#skipsLockedRows}. */
+  private volatile boolean skipsLockedRows;
+
   LostUpdateCheck(PreparedResource resource) {
     this.resource = resource;
   }
@@ -165,6 +168,10 @@ final class LostUpdateCheck {
         current.values.put(RowStatement.normalizeName(column), text);
       }
     }
+  }
+
+  void setIsolation(int isolation) {
+    skipsLockedRows = resource.database().dialect.skipsLockedRows(isolation);
   }
 
   synchronized Position getPosition() {
@@ -249,24 +256,41 @@ final class LostUpdateCheck {
     if (update.shape().source() == null || !hasReadRow(update, Set.of())) {
       return;
     }
+    Set<String> keyNames = normalizeNames(listPrimaryKey(connection, update));
+    if (keyNames.isEmpty()
+        || keyNames.equals(update.formatKey().keySet())
+        || !hasReadRow(update, keyNames)) {
+      return;
+    }
+    for (BoundStatement rowUpdate : splitByKey(connection, update, MAX_ROW_COUNT)) {
+      checkUpdate(connection, rowUpdate);
+    }
+  }
+
+  /** Takes no lock if that could wait for a row which {@code update} would skip. */
+  private List<BoundStatement> splitByKey(
+      Connection connection, BoundStatement update, int maxRowCount) throws SQLException {
+    return update.splitByKey(
+        connection,
+        listPrimaryKey(connection, update),
+        skipsLockedRows ? "" : findLockClause(connection, update),
+        maxRowCount,
+        resource.database().dialect.needsUntypedStrings());
+  }
+
+  private List<String> listPrimaryKey(Connection connection, BoundStatement update)
+      throws SQLException {
     PreparedDatabase database = resource.database();
     List<String> keyColumns = database.primaryKeysByTable.get(update.formatTable());
     if (keyColumns == null) {
       keyColumns = database.dialect.listPrimaryKey(connection, update.shape().table());
       database.primaryKeysByTable.put(update.formatTable(), keyColumns);
     }
-    Set<String> keyNames =
-        keyColumns.stream().map(RowStatement::normalizeName).collect(Collectors.toSet());
-    if (keyNames.isEmpty()
-        || keyNames.equals(update.formatKey().keySet())
-        || !hasReadRow(update, keyNames)) {
-      return;
-    }
-    String lockClause = findLockClause(connection, update);
-    for (BoundStatement rowUpdate :
-        update.splitByKey(connection, keyColumns, lockClause, MAX_ROW_COUNT)) {
-      checkUpdate(connection, rowUpdate);
-    }
+    return keyColumns;
+  }
+
+  private static Set<String> normalizeNames(List<String> names) {
+    return names.stream().map(RowStatement::normalizeName).collect(Collectors.toSet());
   }
 
   /** Returns whether one row has a column of {@code update}, and all of {@code keyNames}. */
@@ -375,9 +399,22 @@ final class LostUpdateCheck {
   private @Nullable List<String> lockRow(
       Connection connection, BoundStatement update, List<String> columns) throws SQLException {
     String lockClause = findLockClause(connection, update);
+    BoundStatement rowUpdate = update;
+    if (skipsLockedRows
+        && update.shape().source() != null
+        && !update
+            .formatKey()
+            .keySet()
+            .containsAll(normalizeNames(listPrimaryKey(connection, update)))) {
+      List<BoundStatement> rowUpdates = splitByKey(connection, update, /* maxRowCount= */ 2);
+      if (rowUpdates.size() != 1) {
+        return null;
+      }
+      rowUpdate = rowUpdates.get(0);
+    }
     return lockClause.isEmpty()
         ? null
-        : formatValues(update.queryRow(connection, columns, lockClause));
+        : formatValues(rowUpdate.queryRow(connection, columns, lockClause));
   }
 
   private String findLockClause(Connection connection, BoundStatement update) throws SQLException {

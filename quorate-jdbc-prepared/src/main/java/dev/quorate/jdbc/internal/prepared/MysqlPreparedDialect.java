@@ -267,6 +267,12 @@ final class MysqlPreparedDialect implements PreparedDialect {
     return false;
   }
 
+  /** InnoDB calls it a semi-consistent read. */
+  @Override
+  public boolean skipsLockedRows(int isolation) {
+    return isolation <= Connection.TRANSACTION_READ_COMMITTED;
+  }
+
   @Override
   public boolean protectsReads(int isolation) {
     return isolation == Connection.TRANSACTION_SERIALIZABLE;

@@ -364,6 +364,18 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
+  public boolean rollBackWrites(Connection connection, String name) throws SQLException {
+    String idCount = Queries.queryString(connection, ID_COUNT_SQL);
+    Queries.executeSql(connection, "ROLLBACK TO SAVEPOINT " + name);
+    return !Queries.queryString(connection, ID_COUNT_SQL).equals(idCount);
+  }
+
+  @Override
+  public boolean needsUntypedStrings() {
+    return true;
+  }
+
+  @Override
   public boolean protectsReads(int isolation) {
     return isolation >= Connection.TRANSACTION_REPEATABLE_READ;
   }

@@ -164,6 +164,14 @@ interface PreparedDialect {
     return findWrite(connection, hasSavepoint).orElse(true);
   }
 
+  /**
+   * Rolls back to the savepoint {@code name}, and returns whether that may have undone a write or a
+   * row lock. Unlike {@link #findWrite}, it ignores those in enclosing savepoints.
+   */
+  default boolean rollBackWrites(Connection connection, String name) throws SQLException {
+    return true;
+  }
+
   /** Like {@link #mayHaveWritten}, but empty if the server cannot answer. */
   default Optional<Boolean> findWrite(Connection connection, boolean hasSavepoint) {
     return Optional.empty();
@@ -174,6 +182,19 @@ interface PreparedDialect {
    * its query.
    */
   boolean protectsReads(int isolation);
+
+  /**
+   * Returns whether an update at {@code isolation} skips a locked row that it does not select,
+   * whereas a locking query waits for it.
+   */
+  default boolean skipsLockedRows(int isolation) {
+    return false;
+  }
+
+  /** Returns whether a parameter of the type VARCHAR cannot be compared with an enum column. */
+  default boolean needsUntypedStrings() {
+    return false;
+  }
 
   /** Returns whether a failed statement aborts its transaction. */
   boolean abortsOnFailure();

@@ -28,9 +28,10 @@ record RowStatement(
     @Nullable Source source) {
 
   /**
-   * The table, the alias and the WHERE clause of an update, and the indexes of their parameters.
+   * The table and the alias of an update, its condition, and the indexes of the latter's
+   * parameters.
    */
-  record Source(String sql, List<Integer> parameterIndexes) {}
+  record Source(String tableSql, String conditionSql, List<Integer> parameterIndexes) {}
 
   /** A literal, or with {@code sql} "?" the parameter at {@code parameterIndex}. */
   record Constant(String sql, int parameterIndex) {}
@@ -95,7 +96,8 @@ record RowStatement(
       }
       int aliasIndex = getKeyword(tableEnd).equals("as") ? tableEnd + 1 : tableEnd;
       boolean hasAlias = isName(aliasIndex) && !endsTable(aliasIndex) && !startsJoin(aliasIndex);
-      String qualifier = normalizeName(tokens.get(hasAlias ? aliasIndex : tableEnd - 1));
+      String qualifier =
+          joinNames(hasAlias ? aliasIndex : fromIndex + 1, hasAlias ? aliasIndex + 1 : tableEnd);
       int nextIndex = hasAlias ? aliasIndex + 1 : tableEnd;
       boolean isAlone = endsTable(nextIndex);
       if (!isAlone && !startsJoin(nextIndex)) {
@@ -145,18 +147,21 @@ record RowStatement(
       }
       int clauseEnd = findToken("returning", setIndex, tokens.size());
       int whereIndex = findToken("where", setIndex, clauseEnd);
-      Map<String, Constant> conditions =
-          parseConditions(whereIndex + 1, normalizeName(tokens.get(setIndex - 1)), true);
+      String qualifier = joinNames(hasAlias ? aliasIndex : 1, setIndex);
+      Map<String, Constant> conditions = parseConditions(whereIndex + 1, qualifier, true);
       if (findToken("from", setIndex, whereIndex) < whereIndex) {
         return null;
       }
       Map<String, Integer> mentionCounts = new HashMap<>();
-      tokens
-          .subList(setIndex + 1, clauseEnd)
-          .forEach(token -> mentionCounts.merge(normalizeName(token), 1, Integer::sum));
+      for (int index = setIndex + 1; index < clauseEnd; index++) {
+        if (!getKeyword(index + 1).equals(".")) {
+          mentionCounts.merge(normalizeName(tokens.get(index)), 1, Integer::sum);
+        }
+      }
       List<String> columns = new ArrayList<>();
       for (int index = setIndex + 1; index < whereIndex; ) {
         int endIndex = findToken(",", index, whereIndex);
+        index = findColumn(index, qualifier, /* isAlone= */ true);
         if (!isName(index) || !getKeyword(index + 1).equals("=")) {
           return null;
         } else if (mentionCounts.getOrDefault(normalizeName(tokens.get(index)), 0) > 1) {
@@ -178,6 +183,7 @@ record RowStatement(
     private @Nullable Source parseSource(int setIndex, int whereIndex, int endIndex) {
       List<Integer> parameterIndexes = new ArrayList<>();
       int parameterCount = 0;
+      int conditionEnd = findToken("order", whereIndex, endIndex);
       for (int index = setIndex; index < endIndex; index++) {
         String token = getKeyword(index);
         // pgJDBC reads "??" as an operator.
@@ -185,28 +191,27 @@ record RowStatement(
           return null;
         } else if (token.equals("?")) {
           parameterCount++;
-          if (index > whereIndex) {
+          if (index > whereIndex && index < conditionEnd) {
             parameterIndexes.add(parameterCount);
           }
         }
       }
-      return new Source(
-          formatRange(1, setIndex) + " " + formatRange(whereIndex, endIndex), parameterIndexes);
+      String conditionSql =
+          whereIndex + 1 < conditionEnd ? formatRange(whereIndex + 1, conditionEnd) : "TRUE";
+      return new Source(formatRange(1, setIndex), conditionSql, parameterIndexes);
     }
 
     private String formatRange(int startIndex, int endIndex) {
-      return startIndex == endIndex
-          ? ""
-          : text.substring(
-              offsets.get(startIndex),
-              offsets.get(endIndex - 1) + tokens.get(endIndex - 1).length());
+      return text.substring(
+          offsets.get(startIndex), offsets.get(endIndex - 1) + tokens.get(endIndex - 1).length());
     }
 
     /** Returns nothing unless the clause is a conjunction of equalities. */
     private Map<String, Constant> parseConditions(
         int startIndex, String qualifier, boolean isAlone) {
       Map<String, Constant> conditions = new LinkedHashMap<>();
-      for (int index = startIndex; ; index += 4) {
+      boolean isEnclosed = getKeyword(startIndex).equals("(");
+      for (int index = isEnclosed ? startIndex + 1 : startIndex; ; index += 4) {
         index = findColumn(index, qualifier, isAlone);
         if (!isName(index) || !getKeyword(index + 1).equals("=") || !isConstant(index + 2)) {
           return Map.of();
@@ -215,7 +220,11 @@ record RowStatement(
         conditions.put(
             tokens.get(index), new Constant(tokens.get(index + 2), (int) parameterCount + 1));
         if (!getKeyword(index + 3).equals("and")) {
-          return endsTable(index + 3) ? conditions : Map.of();
+          boolean isComplete =
+              isEnclosed
+                  ? getKeyword(index + 3).equals(")") && endsTable(index + 4)
+                  : endsTable(index + 3);
+          return isComplete ? conditions : Map.of();
         }
       }
     }
@@ -224,10 +233,23 @@ record RowStatement(
      * Returns the index after the table's qualifier, or -1 if the column may be another table's.
      */
     private int findColumn(int index, String qualifier, boolean isAlone) {
-      if (getKeyword(index + 1).equals(".")) {
-        return normalizeName(tokens.get(index)).equals(qualifier) ? index + 2 : -1;
+      int nameIndex = index;
+      while (getKeyword(nameIndex + 1).equals(".")) {
+        nameIndex += 2;
       }
-      return isAlone ? index : -1;
+      if (nameIndex == index) {
+        return isAlone ? index : -1;
+      }
+      String prefix = joinNames(index, nameIndex - 1);
+      boolean isOwnColumn =
+          prefix.equals(qualifier)
+              || qualifier.endsWith("." + prefix)
+              || (isAlone && prefix.endsWith("." + qualifier));
+      return isOwnColumn ? nameIndex : -1;
+    }
+
+    private String joinNames(int startIndex, int endIndex) {
+      return normalizeName(String.join("", tokens.subList(startIndex, endIndex)));
     }
 
     private int findTableEnd(int index) {

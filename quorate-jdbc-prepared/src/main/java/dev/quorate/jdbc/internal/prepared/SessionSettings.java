@@ -58,6 +58,25 @@ final class SessionSettings {
     appliedBySetter.remove("setSchema");
   }
 
+  /** Returns what follows a return of the search path to its current value. */
+  Runnable saveSchemaState() {
+    Object applied = appliedBySetter.get("setSchema");
+    return () -> appliedBySetter.compute("setSchema", (unusedSetter, unusedCall) -> applied);
+  }
+
+  /** Like {@link PreparedDialect#saveValue}. A later {@code setSchema} outlasts the restoration. */
+  SessionValues.SavedValue saveValue(String name, int copyIndex) throws SQLException {
+    SessionValues.SavedValue value = dialect.saveValue(connection, name, copyIndex);
+    if (!name.equals("search_path")) {
+      return value;
+    }
+    Runnable schemaState = saveSchemaState();
+    return () -> {
+      value.restoreValue();
+      schemaState.run();
+    };
+  }
+
   /** The connection is in autocommit mode. */
   void restoreSettings() throws SQLException {
     appliedBySetter.clear();

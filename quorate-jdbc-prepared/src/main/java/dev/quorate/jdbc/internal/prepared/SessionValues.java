@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.prepared;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,8 +20,7 @@ final class SessionValues {
     void restoreValue() throws SQLException;
   }
 
-  private final Connection connection;
-  private final PreparedDialect dialect;
+  private final SessionSettings settings;
 
   /** For the current user, the values that it has replaced. For any other, its own. */
   private final Map<LogicalConnection, Map<String, SavedValue>> valuesByUser = new HashMap<>(0);
@@ -30,9 +28,8 @@ final class SessionValues {
   private @Nullable LogicalConnection currentUser;
   private int copyCount;
 
-  SessionValues(Connection connection, PreparedDialect dialect) {
-    this.connection = connection;
-    this.dialect = dialect;
+  SessionValues(SessionSettings settings) {
+    this.settings = settings;
   }
 
   /** Precedes the current user's change of {@code valueName}. */
@@ -41,8 +38,17 @@ final class SessionValues {
         valuesByUser.computeIfAbsent(currentUser, unused -> new LinkedHashMap<>());
     String name = valueName.toLowerCase(Locale.ROOT);
     if (!values.containsKey(name)) {
-      values.put(name, dialect.saveValue(connection, name, copyCount++));
+      values.put(name, settings.saveValue(name, copyCount++));
     }
+  }
+
+  /** Returns whether {@link #switchUser} would change a value. */
+  boolean needsSwap(LogicalConnection user) {
+    return !user.equals(currentUser)
+        && (valuesByUser.containsKey(user)
+            || (currentUser != null
+                && valuesByUser.containsKey(currentUser)
+                && !currentUser.isClosed()));
   }
 
   /** Precedes the savepoint and the statement of {@code user}. Returns whether a value changed. */
@@ -70,7 +76,7 @@ final class SessionValues {
     for (int index = 0; index < entries.size(); index++) {
       Map.Entry<String, SavedValue> entry =
           entries.get(isLeaving ? entries.size() - 1 - index : index);
-      entry.setValue(dialect.saveValue(connection, entry.getKey(), copyCount++)).restoreValue();
+      entry.setValue(settings.saveValue(entry.getKey(), copyCount++)).restoreValue();
     }
     return !entries.isEmpty();
   }

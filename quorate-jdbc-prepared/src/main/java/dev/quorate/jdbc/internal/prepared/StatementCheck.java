@@ -83,6 +83,9 @@ final class StatementCheck {
         ? List.of()
         : List.of(
             new BoundStatement(
-                shape, Map.copyOf(parameters), Map.copyOf(connection.getSettings())));
+                shape,
+                Map.copyOf(parameters),
+                Map.copyOf(connection.getSettings()),
+                /* filter= */ null));
   }
 }

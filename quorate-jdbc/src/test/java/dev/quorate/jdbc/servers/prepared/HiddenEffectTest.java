@@ -38,6 +38,77 @@ class HiddenEffectTest extends PreparedEngineTest {
   }
 
   @Test
+  void savepointOfCommittedTransactionIsNoWriteOfLaterQuery() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setAutoCommit(false);
+            connection.setSavepoint();
+            executeSql(connection, DEBIT_SQL);
+            connection.commit();
+            for (String sql : List.of("SELECT * FROM stock", "SELECT ascii('a')")) {
+              executeSql(connection, sql);
+              connection.rollback();
+            }
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("9", "20");
+  }
+
+  @Test
+  void searchPathOutlastsLocalTransactionsAfterSetSchema() throws Exception {
+    assumeTrue(!engine.isMysql());
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setSchema("first");
+            executeSql(connection, "SET search_path = second");
+            connection.setAutoCommit(false);
+            for (String sql : List.of("SET LOCAL work_mem = '8MB'", "SET LOCAL search_path = x")) {
+              executeSql(connection, sql);
+              connection.commit();
+              assertThat(queryString(connection, "SHOW search_path")).as(sql).isEqualTo("second");
+              executeSql(connection, sql);
+              connection.rollback();
+              assertThat(queryString(connection, "SHOW search_path")).as(sql).isEqualTo("second");
+            }
+            executeSql(connection, "SET LOCAL search_path = x");
+            connection.setSchema("third");
+            connection.commit();
+            assertThat(queryString(connection, "SHOW search_path")).isEqualTo("third");
+            connection.commit();
+          });
+    }
+  }
+
+  @Test
+  void deferredTriggerGetsSettingsOfItsConnection() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createAuditedTable();
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          first -> {
+            executeSql(first, "SET shop.author = 'a'");
+            executeSql(first, "INSERT INTO payment VALUES (1)");
+            try (Connection second = instance.dataSource.getConnection()) {
+              executeSql(second, "INSERT INTO payment VALUES (2)");
+              executeSql(first, "INSERT INTO payment VALUES (3)");
+              second.setAutoCommit(false);
+              executeSql(second, "SELECT 1");
+              second.rollback();
+            }
+          });
+      transaction.commit();
+    }
+    assertThat(database.queryRows("SELECT entry FROM audit ORDER BY 1"))
+        .containsExactly("1a", "2", "3a");
+  }
+
+  @Test
   void localRollbackAfterLockDependsOnWhetherItsFunctionCanWrite() throws Exception {
     database.execute(
         chooseSql(
@@ -68,11 +139,7 @@ class HiddenEffectTest extends PreparedEngineTest {
   @Test
   void deferredTriggerGetsSettingsOfItsLocalTransaction() throws Exception {
     assumeTrue(!engine.isMysql());
-    database.execute(
-        "CREATE TABLE audit (entry text)",
-        "CREATE TABLE payment (id int)",
-        "CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit VALUES (concat(NEW.id, current_setting('shop.author', true))); RETURN NULL; END$$",
-        "CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON payment INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_audit()");
+    createAuditedTable();
     try (GlobalTransaction transaction = instance.beginTransaction()) {
       instance.runBound(
           transaction.getContext(),
@@ -208,5 +275,13 @@ class HiddenEffectTest extends PreparedEngineTest {
             }
           });
     }
+  }
+
+  private void createAuditedTable() throws Exception {
+    database.execute(
+        "CREATE TABLE audit (entry text)",
+        "CREATE TABLE payment (id int)",
+        "CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit VALUES (concat(NEW.id, current_setting('shop.author', true))); RETURN NULL; END$$",
+        "CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON payment INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_audit()");
   }
 }

@@ -29,6 +29,9 @@ class LostUpdateTest extends PreparedEngineTest {
   /** Marks the point at which another transaction commits a debit of row 1. */
   private static final String CONCURRENT_DEBIT = "concurrent debit";
 
+  /** Selects that isolation level, as the first entry. */
+  private static final String READ_COMMITTED = "read committed";
+
   @Test
   void updateOfStaleValueIsRefused() throws Exception {
     List<List<String>> cases =
@@ -63,6 +66,51 @@ class LostUpdateTest extends PreparedEngineTest {
         .isNull();
     assertThat(runStatements("SELECT * FROM stock", DEBIT_SQL, "UPDATE stock SET quantity = 7"))
         .isNull();
+  }
+
+  /** jOOQ qualifies each column with its schema, and puts a conjunction in parentheses. */
+  @Test
+  void qualifiedColumnsAreChecked() throws Exception {
+    String table = database.getName() + ".stock";
+    for (String sql :
+        List.of(
+            "SELECT %1$s.quantity FROM %1$s WHERE %1$s.id = 1",
+            "SELECT %1$s.quantity FROM %1$s WHERE (%1$s.id = 1 AND stock.id = 1)",
+            "SELECT %1$s.* FROM %1$s")) {
+      assertConflict(
+          sql.formatted(table),
+          CONCURRENT_DEBIT,
+          "UPDATE %1$s SET %2$squantity = 5 WHERE %1$s.id = 1"
+              .formatted(table, chooseSql("", table + ".")));
+    }
+  }
+
+  @Test
+  void keyOfEnumTypeIsChecked() throws Exception {
+    if (!engine.isMysql()) {
+      database.execute("CREATE TYPE currency AS ENUM ('EUR')");
+    }
+    database.execute(
+        "DROP TABLE stock",
+        "CREATE TABLE stock (id INT, unit %s, quantity INT, PRIMARY KEY (id, unit))"
+            .formatted(chooseSql("currency", "ENUM ('EUR')")),
+        "INSERT INTO stock VALUES (1, 'EUR', 10)");
+    assertThat(runStatements("SELECT * FROM stock", UPDATE)).isNull();
+    assertConflict("SELECT * FROM stock", CONCURRENT_DEBIT, "UPDATE stock SET quantity = 7");
+  }
+
+  @Test
+  void checkDoesNotWaitForRowThatUpdateSkips() throws Exception {
+    database.execute("ALTER TABLE stock ADD order_id INT", "UPDATE stock SET order_id = id");
+    try (GlobalTransaction holder = instance.beginTransaction()) {
+      instance.execute(holder.getContext(), OTHER_DEBIT_SQL);
+      for (String query : List.of("SELECT * FROM stock", QUERY.replace("id", "order_id"))) {
+        String update = "UPDATE stock SET quantity = 5 WHERE order_id = 1";
+        assertThat(runStatements(READ_COMMITTED, query, update)).as(query).isNull();
+        assertThat(runStatements(READ_COMMITTED, query, CONCURRENT_DEBIT, update))
+            .hasMessageContaining("would overwrite a row of stock");
+      }
+    }
   }
 
   @Test
@@ -302,6 +350,8 @@ class LostUpdateTest extends PreparedEngineTest {
                   for (String sql : statements) {
                     if (sql.equals(CONCURRENT_DEBIT)) {
                       database.execute(DEBIT_SQL);
+                    } else if (sql.equals(READ_COMMITTED)) {
+                      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
                     } else if (sql.startsWith("SELECT")) {
                       readRows(connection, sql);
                     } else {
