@@ -19,3 +19,7 @@ The creation time is the birth time of the `lock` file, so nothing new is stored
 **Cost.** An empty node that is started by mistake with a running node's id replaces that node until it is stopped. A pause of the newer process for over a second lets the older one in, for one replacement each way. A node of 0.4 takes no part.
 
 **Tests.** `DuplicateNodeTest`. On separate processes, the tester's script then saw no membership change in 10 s, and no failed transaction after the kill of either other node.
+
+**An empty process beside the only intact disk.** A model then stopped two nodes, started an empty replacement of one, and let that machine return. The status advised stopping the older process, which would have led to a forced recovery. Without a leader, it now says to keep both directories.
+With one node down, the leader also removed the vote of an intact node when an empty duplicate connected. That change could not commit, so the group stayed down after the duplicate had stopped. The leader now starts it only with a reachable quorum of the remaining voters.
+The tests are `DuplicateNodeTest.statusWithoutALeaderDoesNotAdviseToStopTheIntactProcess` and `RecoveryTest.leaderWithoutAQuorumKeepsTheVoteOfALostDisk`.

@@ -59,20 +59,14 @@ final class MembershipChanger {
     if (log.getMembership().findMember(nodeId).isEmpty()) {
       return MembershipChangeResult.COMPLETE;
     }
-    Membership remaining = log.getMembership().withoutMember(nodeId);
-    boolean isLeader = nodeId == context.getNodeId();
-    long reachableCount =
-        replicators.getReachableVoters().stream()
-            .filter(each -> each.getNodeId() != nodeId)
-            .count();
-    if (reachableCount + (isLeader ? 0 : 1) < remaining.getQuorumSize()) {
+    if (!hasReachableQuorumWithout(nodeId)) {
       return MembershipChangeResult.QUORUM_AT_RISK;
     }
-    if (isLeader) {
+    if (nodeId == context.getNodeId()) {
       transfer.startTransfer(0);
     } else {
       removedNodeId = nodeId;
-      appendMembership(remaining);
+      appendMembership(log.getMembership().withoutMember(nodeId));
     }
     return MembershipChangeResult.IN_PROGRESS;
   }
@@ -125,8 +119,20 @@ final class MembershipChanger {
     Membership membership = log.getMembership();
     Member member = membership.findMember(replicator.getNodeId()).orElseThrow();
     boolean needsRemoval = member.isVoter() && membership.getVoters().size() % 2 == 1;
+    if (needsRemoval && !hasReachableQuorumWithout(member.nodeId())) {
+      return; // The change could not commit, and would exclude the previous disk if it returned.
+    }
     long incarnation = needsRemoval ? Member.NO_INCARNATION : replicator.getIncarnation();
     appendMembership(membership.withMember(member.withVoterIncarnation(incarnation)));
+  }
+
+  private boolean hasReachableQuorumWithout(int nodeId) {
+    long reachableCount =
+        replicators.getReachableVoters().stream()
+            .filter(each -> each.getNodeId() != nodeId)
+            .count();
+    return reachableCount + (nodeId == context.getNodeId() ? 0 : 1)
+        >= log.getMembership().withoutMember(nodeId).getQuorumSize();
   }
 
   private boolean canChange() {

@@ -74,6 +74,26 @@ class DuplicateNodeTest {
   }
 
   @Test
+  void statusWithoutALeaderDoesNotAdviseToStopTheIntactProcess() throws Exception {
+    NodeConfig previous = cluster.getConfig(2);
+    cluster.killNode(3);
+    cluster.killNode(2);
+    cluster.startNode(createReplacement(previous));
+
+    try (QuorateServer _ = QuorateServer.start(previous, NodeEnvironment.SYSTEM)) {
+      ClusterStatus status =
+          cluster.waitUntil(
+              current ->
+                  current.describeHealth().equals("unavailable")
+                      && listProblems(current).toString().contains("Two processes"));
+
+      assertThat(listProblems(status).toString())
+          .contains("stop the newer one")
+          .doesNotContain("stop the older one");
+    }
+  }
+
+  @Test
   void olderDirectoryRejoinsOnceTheNewerOneHasStopped() throws IOException {
     NodeConfig original = cluster.getConfig(3);
     cluster.killNode(3);

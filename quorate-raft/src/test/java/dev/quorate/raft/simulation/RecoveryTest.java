@@ -95,6 +95,24 @@ class RecoveryTest {
     assertThat(cluster.findLeader()).isEmpty();
   }
 
+  /** That change could not commit, and would exclude the previous disk if it returned. */
+  @Property(seed = "4")
+  void leaderWithoutAQuorumKeepsTheVoteOfALostDisk(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.commitEntries(1);
+    cluster.getNode(3).kill();
+    cluster.runFor(3_000);
+
+    cluster.getNode(2).kill();
+    cluster.getNode(2).wipeDisk();
+    cluster.getNode(2).start();
+    cluster.runFor(3_000);
+
+    assertThat(cluster.getNode(1).getStatus().membership().getVoters()).hasSize(3);
+    cluster.getNode(3).start();
+    assertThat(cluster.waitForConvergence().membership().getVoters()).hasSize(3);
+  }
+
   @Property(seed = "5")
   void groupOfFiveRecoversTwoReplicas(@ForAll long seed, @ForAll DiskFault fault) {
     SimulatedCluster cluster = startGroupWithBackups(seed, 5, fault);

@@ -199,7 +199,12 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
     return zones;
   }
 
+  /** Without a leader, the newer process may be an empty one that excludes the only intact disk. */
   private List<Problem> listDuplicateProblems() {
+    String format =
+        groups.stream().allMatch(GroupStatus::hasLeader)
+            ? "Two processes run as node %d; stop the older one, at %s"
+            : "Two processes run as node %d, and the older one at %s is refused; keep both data directories, and stop the newer one if it has not recovered its groups";
     return nodes.stream()
         .map(NodeStatus::health)
         .filter(Objects::nonNull)
@@ -208,8 +213,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
         .map(
             duplicate ->
                 new Problem(
-                    "Two processes run as node %d; stop the older one, at %s"
-                        .formatted(duplicate.nodeId(), duplicate.refusedAddress()),
+                    format.formatted(duplicate.nodeId(), duplicate.refusedAddress()),
                     "No second process runs as node %d at %s"
                         .formatted(duplicate.nodeId(), duplicate.refusedAddress())))
         .toList();
