@@ -9,6 +9,7 @@ One 32-core machine cannot run 40,000 SQLite checkouts per second beside three c
 3. **Do the speed changes stay safe under faults at the full rate?** The testers' machine was too busy to reach it.
 4. **Does the fixed code survive the brief's three failures at full size?** Their backlogs and rates do not fit on one machine.
 5. **Why does a service machine collapse?** Logs of the collections should show whether its heap grows.
+6. **Are the misses of those runs the noisy machines' fault?** That needs one machine with 32 cores that runs nothing else.
 
 The smallest cluster that has carried this load is 16 machines with 8 cores: 3 for coordinators, 10 for services and 3 for load.
 
