@@ -23,6 +23,7 @@ import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.PendingUndos;
 import dev.quorate.jdbc.internal.transaction.PoolQueue;
 import dev.quorate.jdbc.internal.transaction.QueryValidator;
+import dev.quorate.jdbc.internal.transaction.QueueTickets;
 import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.jdbc.internal.undo.UndoScanner;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -150,6 +151,7 @@ public final class QuorateDataSource extends PoolWrapper implements AutoCloseabl
                   new ContendedRows(),
                   new HotRows(options.tablesWithCombinableTriggers()),
                   new PendingUndos(),
+                  new QueueTickets(),
                   new RecentQueries(resource),
                   catalog,
                   outsideReader,

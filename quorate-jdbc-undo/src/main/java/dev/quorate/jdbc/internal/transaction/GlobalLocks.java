@@ -6,6 +6,7 @@ import dev.quorate.client.CheckResult;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.protocol.LockKey;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A local transaction's requests to the coordinator. A refusal is a {@code QuorateException}. */
 sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
@@ -72,6 +74,14 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
 
   /** Neither waits nor acquires. */
   CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads);
+
+  /** Returns the transaction in which a local writer has queued, if any. */
+  default @Nullable TransactionContext findTicket() {
+    return null;
+  }
+
+  /** Frees the locks of {@link #findTicket}. That is always safe, and loses only the turn. */
+  default void releaseTicket() {}
 
   void reportEnd(BranchVote vote);
 

@@ -82,6 +82,10 @@ public final class LocalTransaction {
     return branch;
   }
 
+  @Nullable GlobalLocks findLocks() {
+    return locks;
+  }
+
   public ReplayLog getLog() {
     return log;
   }

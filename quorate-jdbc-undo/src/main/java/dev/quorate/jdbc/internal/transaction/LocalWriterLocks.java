@@ -15,8 +15,10 @@ import dev.quorate.protocol.LockKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * conflict, the writer queues as the only branch of a transaction that records nothing.
  */
 final class LocalWriterLocks implements GlobalLocks {
-  private record QueueTicket(GlobalTransaction transaction, Branch branch) {}
+  private record QueueTicket(GlobalTransaction transaction, Branch branch, Set<LockKey> writeKeys) {}
 
   private final Participant participant;
   private @Nullable QueueTicket ticket;
@@ -53,13 +55,11 @@ final class LocalWriterLocks implements GlobalLocks {
   @Override
   public AcquireResult confirmLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion) {
+    releaseExpiringTicket();
     if (ticket != null) {
       // Asking again for granted keys proves that the ticket's transaction has not timed out.
       return recordMargins(
-          missing,
-          ticket.branch.acquire(
-              GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
-              Duration.ZERO));
+          missing, acquireLocks(ticket, missing, reads, declarationsVersion, Duration.ZERO));
     } else if (!missing.getEscrowEntries().isEmpty()
         && missing.getWriteKeys().size() + missing.getReservationKeys().size()
             <= Limits.MAX_KEY_COUNT / 2) {
@@ -107,18 +107,19 @@ final class LocalWriterLocks implements GlobalLocks {
   @Override
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
+    releaseExpiringTicket();
     if (ticket == null && !hasLockConflict) {
       return new AcquireResult(
           false, participant.resource().check(List.of(), reads, timeout).readStatuses());
     } else if (ticket == null) {
-      long timeoutMs =
-          Math.min(3 * participant.lockWaitTimeout().toMillis(), Limits.MAX_TIMEOUT_MS);
       // The outer scope ends the binding that begin gives the application's thread.
       try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
-        GlobalTransaction transaction = participant.client().begin(Duration.ofMillis(timeoutMs));
+        GlobalTransaction transaction = participant.client().begin(computeTicketTimeout());
         ticket =
             new QueueTicket(
-                transaction, participant.resource().openBranch(transaction.getContext()));
+                transaction,
+                participant.resource().openBranch(transaction.getContext()),
+                new HashSet<>());
       }
     }
     LockSet awaited = new LockSet();
@@ -126,8 +127,42 @@ final class LocalWriterLocks implements GlobalLocks {
     missing
         .getReservationKeys()
         .forEach(hasMarginConflict ? awaited::addWriteKey : awaited::addReservationKey);
-    return ticket.branch.acquire(
-        GlobalLocks.createRequest(awaited, reads, OptionalLong.of(declarationsVersion)), timeout);
+    return acquireLocks(ticket, awaited, reads, declarationsVersion, timeout);
+  }
+
+  private AcquireResult acquireLocks(
+      QueueTicket holder,
+      LockSet locks,
+      List<ReadSet> reads,
+      long declarationsVersion,
+      Duration timeout) {
+    AcquireResult result =
+        holder.branch.acquire(
+            GlobalLocks.createRequest(locks, reads, OptionalLong.of(declarationsVersion)), timeout);
+    if (result.isGranted()) {
+      holder.writeKeys.addAll(locks.getWriteKeys());
+      participant.queueTickets().addKeys(holder.transaction.getContext(), locks.getWriteKeys());
+    }
+    return result;
+  }
+
+  private Duration computeTicketTimeout() {
+    return Duration.ofMillis(
+        Math.min(3 * participant.lockWaitTimeout().toMillis(), Limits.MAX_TIMEOUT_MS));
+  }
+
+  /** A local transaction has no timeout, so it continues without a ticket that could expire. */
+  private void releaseExpiringTicket() {
+    TransactionContext context = findTicket();
+    if (context != null
+        && context.getRemainingTime().compareTo(computeTicketTimeout().dividedBy(3)) < 0) {
+      releaseTicket();
+    }
+  }
+
+  @Override
+  public @Nullable TransactionContext findTicket() {
+    return ticket == null ? null : ticket.transaction.getContext();
   }
 
   @Override
@@ -139,7 +174,13 @@ final class LocalWriterLocks implements GlobalLocks {
 
   @Override
   public void reportEnd(BranchVote vote) {
+    releaseTicket();
+  }
+
+  @Override
+  public void releaseTicket() {
     if (ticket != null) {
+      participant.queueTickets().removeKeys(ticket.transaction.getContext(), ticket.writeKeys);
       // Either outcome frees the locks, and a rollback needs no reply.
       ticket.branch.vote(
           ticket.transaction.getContext().isRollbackOnly()

@@ -28,6 +28,7 @@ public final class QueryWait {
 
   private final Participant participant;
   private final SessionHolder holder;
+  private final LocalTransaction transaction;
   private final @Nullable ContextQueryValidator contextValidator;
   private final Duration timeout;
   private final boolean isQueryTimeout;
@@ -57,6 +58,7 @@ public final class QueryWait {
                 branch != null && branch.getContext().hasSameTransaction(context) ? branch : null);
     this.participant = participant;
     this.holder = holder;
+    this.transaction = transaction;
     this.isRepeatable = isRepeatable;
     Duration queryTimeout = Duration.ofSeconds(queryTimeoutSeconds);
     isQueryTimeout =
@@ -137,7 +139,7 @@ public final class QueryWait {
     try {
       // A suspended transaction may hold the keys, and cannot end during the pause.
       if (hasPermit == hasConnection && !hasIgnoredWriter) {
-        pause.awaitPause(keys, getRemainingNanos());
+        pause.awaitPause(keys, transaction.findLocks(), getRemainingNanos());
       }
     } finally {
       releasePermit(hasPermit);
@@ -240,6 +242,15 @@ public final class QueryWait {
 
   private ReadStatus validateKeys(RecordedRead read, Set<ReadKey> keys, Duration maxWait)
       throws SQLException {
+    GlobalLocks locks = transaction.findLocks();
+    if (locks != null && locks.findTicket() != null && maxWait.compareTo(MAX_HOLD_TIME) > 0) {
+      // A writer may wait for the ticket, and deadlock detection does not see this wait.
+      ReadStatus status = validateKeys(read, keys, MAX_HOLD_TIME);
+      if (status != ReadStatus.UNDECIDED) {
+        return status;
+      }
+      locks.releaseTicket();
+    }
     long endNanos = Math.min(maxWait.toNanos(), getRemainingNanos()) + System.nanoTime();
     List<ReadKey> keyList = List.copyOf(keys);
     ReadStatus status = ReadStatus.VALID;
@@ -247,9 +258,30 @@ public final class QueryWait {
         start < keyList.size() && status == ReadStatus.VALID;
         start += MAX_CHECK_KEY_COUNT) {
       int end = Math.min(keyList.size(), start + MAX_CHECK_KEY_COUNT);
-      status = validateBatch(read, keyList.subList(start, end), endNanos);
+      status = validateBesideTickets(read, keyList.subList(start, end), endNanos);
     }
     return status;
+  }
+
+  /** Ignores this instance's tickets, whose local transactions may wait for the query. */
+  private ReadStatus validateBesideTickets(RecordedRead read, List<ReadKey> keys, long endNanos)
+      throws SQLException {
+    QueueTickets tickets = participant.queueTickets();
+    if (tickets.groupKeysByTicket(keys).isEmpty()) {
+      return validateBatch(read, keys, endNanos);
+    }
+    // Unlike the check as a ticket, this one can be answered during an outage.
+    ReadStatus status = validateBatch(read, keys, System.nanoTime());
+    if (status != ReadStatus.UNDECIDED) {
+      return status;
+    }
+    List<ReadKey> remainingKeys =
+        contextValidator != null || participant.queryValidator().expectsCoordinatorAnswer()
+            ? tickets.removeValidKeys(participant.resource(), read, keys)
+            : keys;
+    return remainingKeys.isEmpty()
+        ? ReadStatus.VALID
+        : validateBatch(read, remainingKeys, endNanos);
   }
 
   /** Ignores the transactions that the thread has suspended, which cannot end during the wait. */

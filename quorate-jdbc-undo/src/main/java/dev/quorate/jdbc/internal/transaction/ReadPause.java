@@ -42,10 +42,13 @@ public final class ReadPause implements AutoCloseable {
   /**
    * Returns once {@code keys} have no undecided writer, or no pause is possible within {@code
    * timeoutNanos}. The caller must hold no database lock.
+   *
+   * @param locks those of the caller's local transaction, whose ticket the pause ignores
    */
-  public void awaitPause(Collection<ReadKey> keys, long timeoutNanos) {
+  void awaitPause(Collection<ReadKey> keys, @Nullable GlobalLocks locks, long timeoutNanos) {
     close();
-    TransactionContext context = TransactionContext.getCurrent();
+    TransactionContext ticket = locks == null ? null : locks.findTicket();
+    TransactionContext context = ticket == null ? TransactionContext.getCurrent() : ticket;
     WriterPause requested =
         participant
             .resource()

@@ -492,6 +492,7 @@ public final class ReadTracker {
     if (ignoresCurrent && current != null && current.hasId()) {
       suspended.add(current);
     }
+    suspended.addAll(participant.queueTickets().groupKeysByTicket(keys).keySet());
     // A check ignores only one transaction, but that can be another one for each key.
 
     List<ReadSet> reads =

@@ -794,7 +794,7 @@ final class StepRunner {
     if (!keys.isEmpty()
         && ++staleAttemptCount >= STALE_ATTEMPT_COUNT_BEFORE_PAUSE
         && !pause.isActive()) {
-      wait.runWait(() -> pause.awaitPause(keys, wait.getRemainingNanos()));
+      wait.runWait(() -> pause.awaitPause(keys, conditions.getLocks(), wait.getRemainingNanos()));
     }
   }
 
