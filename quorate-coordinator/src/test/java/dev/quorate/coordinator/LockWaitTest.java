@@ -307,6 +307,51 @@ class LockWaitTest {
   }
 
   @Test
+  void holderPassesTheRequestOfSeveralRowsThatWaitsForIt() {
+    long first = cluster.begin();
+    long second = cluster.begin();
+    stock.lock(first, 1);
+    stock.lock(second, 2);
+    Call range = stock.lock(first, 2, 3);
+
+    Call last = stock.lock(second, 3);
+
+    cluster.runFor(500);
+    assertThat(last.getStatus()).isEqualTo(Status.OK);
+    assertThat(range.isAnswered()).isFalse();
+  }
+
+  @Test
+  void ascendingLocksHaveNoVictimIfARequestAwaitsItsPasserIndirectly() {
+    long first = cluster.begin();
+    long second = cluster.begin();
+    long third = cluster.begin();
+    stock.lock(first, 1);
+    stock.lock(second, 2);
+    stock.lock(third, 3);
+    Call range = stock.lock(first, 2, 4);
+    Call last = stock.lock(third, 4);
+
+    Call middle = stock.lock(second, 3);
+
+    cluster.runFor(500);
+    assertThat(last.getStatus()).isEqualTo(Status.OK);
+    assertThat(List.of(range, middle)).noneMatch(Call::isAnswered);
+  }
+
+  @Test
+  void requestThatBlocksNoHolderStaysBehindOneOfSeveralRows() {
+    stock.lock(cluster.begin(), 1);
+    Call range = stock.lock(cluster.connectInstance(2).prepare(1), 1, 2);
+    Call holder = stock.lock(stock.prepare(3), 2);
+    Call newcomer = stock.lock(cluster.begin(), 2);
+
+    cluster.runFor(500);
+
+    assertThat(List.of(range, holder, newcomer)).noneMatch(Call::isAnswered);
+  }
+
+  @Test
   void preferredVictimFailsEvenIfItIsOlder() {
     long older = cluster.begin();
     cluster.runFor(2_000);

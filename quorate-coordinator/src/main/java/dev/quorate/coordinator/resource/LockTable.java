@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Who holds each key of one resource. A write lock excludes every other transaction. Reservations
@@ -216,6 +218,20 @@ public final class LockTable {
     }
     blockers.remove(waiter.getTransactionId());
     return blockers;
+  }
+
+  /** Returns the first waiter of each free key that {@code waiter} would write-lock but for it. */
+  public List<Waiter> findWaitersAheadOnFreeKeys(Waiter waiter) {
+    List<Waiter> waiters = new ArrayList<>(0);
+    for (long key : waiter.request().writeKeys()) {
+      if (!hasWriter(key)
+          && getReservers(key).isEmpty()
+          && queues.findConflictAhead(key, true, waiter.getPosition()) instanceof Waiter ahead
+          && ahead.getTransactionId() != waiter.getTransactionId()) {
+        waiters.add(ahead);
+      }
+    }
+    return waiters;
   }
 
   /** Takes write locks, which must be grantable, and returns the keys that were not held yet. */

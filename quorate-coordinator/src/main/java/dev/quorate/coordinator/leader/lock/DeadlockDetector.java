@@ -66,7 +66,8 @@ public final class DeadlockDetector {
         Probe.newBuilder()
             .setId(leaderHash + ++probeCount)
             .setRaisesPriority(waiter.priority > 0)
-            .setOriginTransactionId(waiter.message.getTransactionId()));
+            .setOriginTransactionId(waiter.message.getTransactionId()),
+        LongSet.of());
   }
 
   public void handleProbe(Probe probe) {
@@ -139,7 +140,11 @@ public final class DeadlockDetector {
                     .setResourceId(waiter.resource.id)
                     .setWaiterId(waiter.id)
                     .setIsPreferredVictim(waiter.message.getIsPreferredVictim()));
+    LongSet passedIds = waiter.passWaitersOfFreeKeys();
     if (probe.getTargetTransactionId() == probe.getOriginTransactionId()) {
+      if (passedIds.contains(extended.getPath(0).getTransactionId())) {
+        return;
+      }
       long lowestId =
           extended.getPathList().stream().mapToLong(WaitStep::getTransactionId).min().orElseThrow();
       context.getHomeChannel(lowestId).getMessage().addProbes(extended.clearTargetTransactionId());
@@ -149,7 +154,7 @@ public final class DeadlockDetector {
       waiter.recordBlockedTransaction(probe.getOriginTransactionId());
     }
     if (extended.getPathCount() < MAX_PATH_LENGTH) {
-      sendToBlockers(waiter, extended);
+      sendToBlockers(waiter, extended, passedIds);
     }
   }
 
@@ -197,10 +202,12 @@ public final class DeadlockDetector {
     return true;
   }
 
-  private void sendToBlockers(PendingAcquire waiter, Probe.Builder probe) {
+  private void sendToBlockers(PendingAcquire waiter, Probe.Builder probe, LongSet passedIds) {
     long[] blockers = waiter.findProbeTargets(MAX_BLOCKER_COUNT);
     for (long blocker : blockers) {
-      sendToBlocker(waiter, probe, blocker);
+      if (!passedIds.contains(blocker)) {
+        sendToBlocker(waiter, probe, blocker);
+      }
     }
     // The waiter's own transaction can have been one of the first holders.
     if (blockers.length >= MAX_BLOCKER_COUNT - 1) {

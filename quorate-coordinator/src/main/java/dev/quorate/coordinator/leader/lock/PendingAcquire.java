@@ -19,6 +19,7 @@ import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -73,6 +74,7 @@ public final class PendingAcquire {
   private final LeaderContext context;
   private final Request request;
   private @Nullable Status lockStatus;
+  private int proposedPriority;
   private long[] probeTargets = LongArraySets.EMPTY;
   private long[] blockedTransactionIds = LongArraySets.EMPTY;
   private long probeTargetsExpiryMs = Long.MIN_VALUE;
@@ -270,6 +272,38 @@ public final class PendingAcquire {
         && priority + blockedTransactionIds.length < Acquire.MAX_PRIORITY
         && !LongArraySets.contains(blockedTransactionIds, transactionId)) {
       blockedTransactionIds = LongArraySets.add(blockedTransactionIds, transactionId);
+      raisePriority(queued, priority + blockedTransactionIds.length);
+    }
+  }
+
+  /**
+   * Follows a probe that waits for this request's transaction. The request passes the waiters that
+   * precede it on free keys, because a cycle through such a queue needs no victim. See
+   * journal/bugs/coordinator/ordered-locks-deadlock.md.
+   *
+   * @return the transactions that it passes, to which the probe must not continue
+   */
+  LongSet passWaitersOfFreeKeys() {
+    if (!(waiter instanceof Waiter queued)
+        || computeScanIntervalMs() > 0
+        || context.proposals.getFormatVersion() < FormatVersions.V5) {
+      return LongSet.of();
+    }
+    LongSet passedIds = new LongArraySet();
+    int passingPriority = 0;
+    for (Waiter ahead : resource.state.getLocks().findWaitersAheadOnFreeKeys(queued)) {
+      if (ahead.request().priority() < Acquire.MAX_PRIORITY) {
+        passedIds.add(ahead.getTransactionId());
+        passingPriority = Math.max(passingPriority, ahead.request().priority() + 1);
+      }
+    }
+    raisePriority(queued, passingPriority);
+    return passedIds;
+  }
+
+  private void raisePriority(Waiter queued, int newPriority) {
+    if (newPriority > proposedPriority) {
+      proposedPriority = newPriority;
       context
           .proposals
           .add()
@@ -277,7 +311,7 @@ public final class PendingAcquire {
               RaisePriority.newBuilder()
                   .setResourceId(resource.id)
                   .setWaiterId(queued.id())
-                  .setPriority(priority + blockedTransactionIds.length));
+                  .setPriority(newPriority));
     }
   }
 
