@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -143,6 +144,30 @@ final class BusyTableReadTest extends UndecidedWriteTest {
 
     runAfterUndo(formatInsert(0), Scope.LOCAL, this::runRepeatableReport);
 
+    assertThat(values).containsExactly("20", "30", "20");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = CompletionException.class)
+  void firstRepeatableReadKeepsItsSnapshotAfterAnUndoneInsert() throws Exception {
+    createStock();
+    runAfterUndo(formatInsert(0), Scope.LOCAL, this::runRepeatableReport);
+    assertThat(values).containsExactly("20", "30", "20");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = CompletionException.class)
+  void lastQueryWithoutAPermitKeepsItsSnapshotAfterAnUndoneInsert() throws Exception {
+    createStock();
+    GlobalTransaction blocker = beginWriter(UPDATE + 1);
+    List<CompletableFuture<?>> permitHolders = startPermitHolders();
+    GlobalTransaction writer = beginWriter(formatInsert(0));
+    CompletableFuture<Void> report = startReader(Scope.LOCAL, this::runRepeatableReport);
+    waitUntilReportReleasesConnection(permitHolders.size());
+    writer.rollback();
+    blocker.commit();
+    permitHolders.forEach(CompletableFuture::join);
+    report.join();
     assertThat(values).containsExactly("20", "30", "20");
   }
 
