@@ -11,6 +11,9 @@ public interface ReadValidator {
    */
   void validateReads() throws Exception;
 
+  /** Notes that the commit of {@code initiator} is about to return. Must not block. */
+  default void recordCommit(Thread initiator) {}
+
   /**
    * Notes that {@code initiator} has rolled back, or that its commit has failed. Must not block.
    */

@@ -224,8 +224,8 @@ public final class TransactionContext {
   }
 
   /**
-   * For the initiator: returns the result of {@code commit}, whose failure first reaches each
-   * {@link ReadValidator} as a rollback of the calling thread.
+   * For the initiator: returns the result of {@code commit}, which first reaches each {@link
+   * ReadValidator} as a commit or a rollback of the calling thread.
    */
   public CompletableFuture<Void> trackCommit(CompletableFuture<Void> commit) {
     if (readValidators.isEmpty()) {
@@ -237,7 +237,13 @@ public final class TransactionContext {
         commit.whenComplete(
             (value, failure) -> {
               if (failure == null) {
-                result.complete(null);
+                try {
+                  readValidators
+                      .listValues()
+                      .forEach(validator -> validator.recordCommit(initiator));
+                } finally {
+                  result.complete(null);
+                }
               } else {
                 try {
                   readValidators

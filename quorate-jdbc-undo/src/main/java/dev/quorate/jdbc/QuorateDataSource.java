@@ -20,6 +20,7 @@ import dev.quorate.jdbc.internal.transaction.ContendedRows;
 import dev.quorate.jdbc.internal.transaction.ExclusionLease;
 import dev.quorate.jdbc.internal.transaction.HotRows;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.PendingReleases;
 import dev.quorate.jdbc.internal.transaction.PendingUndos;
 import dev.quorate.jdbc.internal.transaction.PoolQueue;
 import dev.quorate.jdbc.internal.transaction.QueryValidator;
@@ -151,6 +152,7 @@ public final class QuorateDataSource extends PoolWrapper implements AutoCloseabl
                   new ContendedRows(),
                   new HotRows(options.tablesWithCombinableTriggers()),
                   new PendingUndos(),
+                  new PendingReleases(resource),
                   new QueueTickets(),
                   new RecentQueries(resource),
                   catalog,

@@ -103,6 +103,10 @@ final class DecidedQuery {
 
   /** Returns the run whose result the application gets. */
   QueryRun runQuery() throws SQLException {
+    if (connection.isAutoCommit() && !canRestart()) {
+      Participant participant = connection.getParticipant();
+      participant.pendingReleases().prepareTransaction(participant, holder);
+    }
     ResultUsage usage = isEarlyReleaseUseful() ? plan.getResultUsage() : null;
     QueryRun run;
     try (pause) {

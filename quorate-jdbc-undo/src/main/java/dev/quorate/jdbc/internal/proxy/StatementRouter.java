@@ -108,7 +108,9 @@ record StatementRouter(
       return executeCommands(List.of(new Command(firstSql, commands.get(0).parameters())), isBatch);
     }
     if (!connection.isAutoCommit()) {
-      connection.getParticipant().pendingUndos().prepareTransaction(connection.getHolder());
+      Participant participant = connection.getParticipant();
+      participant.pendingUndos().prepareTransaction(connection.getHolder());
+      participant.pendingReleases().prepareTransaction(participant, connection.getHolder());
     }
     List<PlannedStatement> statements = new ArrayList<>(1);
     List<UsedNames> usedNames = new ArrayList<>(0);

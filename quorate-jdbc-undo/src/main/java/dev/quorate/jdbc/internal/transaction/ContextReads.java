@@ -46,6 +46,13 @@ public final class ContextReads implements ReadValidator {
   }
 
   @Override
+  public void recordCommit(Thread initiator) {
+    if (earlierBranches.hasSeveralBranches()) {
+      participant.pendingReleases().addCommit(context.getTransactionId(), initiator);
+    }
+  }
+
+  @Override
   public synchronized void recordRollback(Thread initiator) {
     rollbackInitiator = initiator;
     if (writtenLocks.isEmpty()) {

@@ -26,8 +26,14 @@ final class EarlierBranches {
   private final Set<TableName> tables = new CompactSet<>();
   private final Set<TableName> keyChangeTables = new CompactSet<>();
   private OptionalLong firstBranchId = OptionalLong.empty();
+  private int branchCount;
+
+  synchronized boolean hasSeveralBranches() {
+    return branchCount > 1;
+  }
 
   synchronized void addBranch(long branchId, Map<LockKey, Long> grantTimes, Set<Mark> branchMarks) {
+    branchCount++;
     firstBranchId = OptionalLong.of(firstBranchId.orElse(branchId));
     grantTimes.forEach(grantNanosByKey::putIfAbsent);
     marks.addAll(branchMarks);

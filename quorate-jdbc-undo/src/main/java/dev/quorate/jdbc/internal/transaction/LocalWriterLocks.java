@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * conflict, the writer queues as the only branch of a transaction that records nothing.
  */
 final class LocalWriterLocks implements GlobalLocks {
-  private record QueueTicket(GlobalTransaction transaction, Branch branch, Set<LockKey> writeKeys) {}
+  private record QueueTicket(
+      GlobalTransaction transaction, Branch branch, Set<LockKey> writeKeys) {}
 
   private final Participant participant;
   private @Nullable QueueTicket ticket;

@@ -245,9 +245,13 @@ public final class QueryWait {
     GlobalLocks locks = transaction.findLocks();
     if (locks != null && locks.findTicket() != null && maxWait.compareTo(MAX_HOLD_TIME) > 0) {
       // A writer may wait for the ticket, and deadlock detection does not see this wait.
-      ReadStatus status = validateKeys(read, keys, MAX_HOLD_TIME);
-      if (status != ReadStatus.UNDECIDED) {
-        return status;
+      try {
+        ReadStatus status = validateKeys(read, keys, MAX_HOLD_TIME);
+        if (status != ReadStatus.UNDECIDED) {
+          return status;
+        }
+      } catch (SQLTransactionRollbackException unanswered) {
+        // A failover can outlast MAX_HOLD_TIME. The longer wait repeats any other failure.
       }
       locks.releaseTicket();
     }

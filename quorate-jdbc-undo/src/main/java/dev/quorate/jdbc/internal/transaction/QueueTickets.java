@@ -47,7 +47,7 @@ public final class QueueTickets {
         keysByTicket.computeIfAbsent(ticket, absent -> new ArrayList<>()).add(key);
       }
     }
-    return keysByTicket;
+    return Map.copyOf(keysByTicket);
   }
 
   /**
