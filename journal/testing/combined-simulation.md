@@ -14,8 +14,13 @@ bin/quorate simulate --combined --seed N --trace | grep Note  # the commands, cl
 | [The repair left the checkpoints behind](../bugs/operations/simulator-01-repair-leaves-checkpoints-behind.md), and [an outdated copy stayed, or the live one was dropped](../bugs/operations/simulator-02-move-leaves-outdated-copy.md) | 16 of the first 100 failed with an unusable resource or leftover state. A few of them needed only the documented rebind |
 | [Two owners before the first batch](../bugs/operations/simulator-03-two-owners-before-the-first-batch.md) | 3 of 1,200 |
 | The new repair took a changed path to the owner for a concurrent move, and skipped its work | Seed 1645 |
+| Outcomes circled between two former owners | Seeds 11166, 11279 and 11433, by their leftover state. Their traces were not read |
+
+With the fixes, seeds 11,001 to 14,000 passed just before e8fc7e19, and seeds 201,001 to 203,000 at b52d08cb. Two further batches reached their time limits on a busy machine, without a failure or a count.
 
 ## Removed fixes
+
+These runs preceded the last changes of the repair, so the seeds may differ now.
 
 | Bug | Removed | First failures |
 |---|---|---|
