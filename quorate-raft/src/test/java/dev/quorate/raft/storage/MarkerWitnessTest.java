@@ -86,6 +86,37 @@ class MarkerWitnessTest {
   }
 
   @Test
+  void originalVolumeIsIntactAfterAStartOnItsSnapshot() throws IOException {
+    saveSnapshot("snapshot");
+    assertThat(restartNode()).isEmpty();
+    saveSnapshot("original");
+    restoreSnapshot("snapshot");
+    assertThat(restartNode()).contains(RecoveryReason.RESTORED_COPY);
+
+    restoreSnapshot("original");
+
+    assertThat(restartNode()).isEmpty();
+  }
+
+  @Test
+  void snapshotOfARestoredVolumeIsDetected() throws IOException {
+    saveSnapshot("first");
+    assertThat(restartNode()).isEmpty();
+    restoreSnapshot("first");
+    restartNode();
+    NumberedFiles markers = new DataDirectory(disk, data).getMarkerFiles();
+    saveSnapshot("second");
+    restartNode();
+    long replacedNumber = markers.findLastNumber();
+
+    restoreSnapshot("second");
+    restartNode();
+
+    // Its groups are still recovering, so only the new range of markers shows the detection.
+    assertThat(markers.findLastNumber()).isGreaterThan(replacedNumber + 1_000_000);
+  }
+
+  @Test
   void copyThatRanAtTheSamePathIsNoEvidence() throws IOException {
     saveSnapshot("original");
     lockInode = 2;

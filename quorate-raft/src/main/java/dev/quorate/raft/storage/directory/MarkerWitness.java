@@ -27,22 +27,22 @@ public final class MarkerWitness {
   private static final int NUMBER_OFFSET = 3 * Long.BYTES;
   private static final int FILE_BYTES = NUMBER_OFFSET + Long.BYTES;
 
+  /**
+   * A restored volume continues in a new range of marker numbers, which has its own file. So the
+   * volume that it replaced is still intact if it is mounted again.
+   */
+  private static final long RANGE_LENGTH = 10_000_000_000L;
+
   private final DataDirectory directory;
   private final long logId;
-  private final @Nullable Path file;
+  private final @Nullable Path witnessDirectory;
   private boolean hasReportedFailure;
 
   /** {@code directory} must be locked. */
   public MarkerWitness(DataDirectory directory, long logId) {
     this.directory = directory;
     this.logId = logId;
-    byte[] rootName = directory.root().toAbsolutePath().normalize().toString().getBytes(UTF_8);
-    file =
-        directory
-            .disk()
-            .findWitnessDirectory()
-            .map(parent -> parent.resolve(UUID.nameUUIDFromBytes(rootName) + ".witness"))
-            .orElse(null);
+    witnessDirectory = directory.disk().findWitnessDirectory().orElse(null);
   }
 
   /**
@@ -51,26 +51,30 @@ public final class MarkerWitness {
    */
   public void deleteOutdatedMarkers() throws IOException {
     NumberedFiles markers = directory.getMarkerFiles();
-    long witnessedNumber = readMarkerNumber();
     long lastNumber = markers.findLastNumber();
+    long witnessedNumber = readMarkerNumber(lastNumber);
     if (lastNumber < witnessedNumber) {
       LOGGER.warn(
           "{} ends at marker {}, but {} records marker {}, so its volume was restored",
           directory.root(),
           lastNumber,
-          file,
+          findFile(lastNumber),
           witnessedNumber);
       for (long number : markers.listNumbers()) {
         markers.deleteFile(number);
       }
       markers.forceDirectory();
-      // The numbers keep rising, so a later restore of a newer snapshot is detected too.
-      var _ = Marker.createMarker(markers, witnessedNumber);
+      long rangeStart = lastNumber - lastNumber % RANGE_LENGTH;
+      while (readMarkerNumber(rangeStart) != 0) {
+        rangeStart += RANGE_LENGTH;
+      }
+      var _ = Marker.createMarker(markers, rangeStart);
     }
   }
 
   /** Records {@code marker}, which must be durable. Calls must not overlap. */
   public void recordMarker(Marker marker) {
+    Path file = findFile(marker.number());
     if (file == null) {
       return;
     }
@@ -82,8 +86,17 @@ public final class MarkerWitness {
     }
   }
 
-  /** Returns 0 if the file does not describe this directory. */
-  private long readMarkerNumber() {
+  private @Nullable Path findFile(long markerNumber) {
+    byte[] rootName = directory.root().toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    return witnessDirectory == null
+        ? null
+        : witnessDirectory.resolve(
+            UUID.nameUUIDFromBytes(rootName) + "-" + markerNumber / RANGE_LENGTH + ".witness");
+  }
+
+  /** Returns the newest number in the range of {@code markerNumber}, or 0 if none is recorded. */
+  private long readMarkerNumber(long markerNumber) {
+    Path file = findFile(markerNumber);
     try {
       if (file != null && Files.exists(file) && Files.size(file) == FILE_BYTES) {
         byte[] content = Files.readAllBytes(file);
@@ -112,7 +125,7 @@ public final class MarkerWitness {
       hasReportedFailure = true;
       LOGGER.warn(
           "{} is unusable, so the node cannot detect a restore of its volume by itself: {}",
-          file,
+          witnessDirectory,
           exception.toString());
     }
   }
