@@ -110,6 +110,8 @@ class MemoryBudgetTest {
     assertThat(reply.getDetail()).contains("memory budget of 2 MiB", stock.resource.value());
     assertThat(cluster.memoryBudget.getUsedBytes() + cluster.memoryBudget.getUnusedHistoryBytes())
         .isGreaterThan(BUDGET_BYTES * 8 / 10);
+    assertThat(cluster.memoryBudget.getUnusedHistoryBytes())
+        .isLessThanOrEqualTo(BUDGET_BYTES * 3 / 16);
     assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
     assertThat(wallet.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.OK);
 
