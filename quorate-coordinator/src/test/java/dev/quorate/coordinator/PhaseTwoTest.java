@@ -478,6 +478,37 @@ class PhaseTwoTest {
   }
 
   @Test
+  void instanceThatBlocksEveryOrderLosesItsShareUntilItRecovers() {
+    List<TestInstance> instances = List.of(stock, cluster.connectInstance(1));
+    List<Call> polls = new ArrayList<>(instances.stream().map(TestInstance::poll).toList());
+    int busyStepCount = 0;
+    int blockedCount = 0;
+    int recoveredCount = 0;
+
+    // Each step of 25 ms adds an order, and a batch takes the healthy instance 12 steps.
+    for (int step = 0; step < 1_800; step++) {
+      cluster.rollBack(stock.prepare(step));
+      cluster.runFor(25);
+      for (int index = 0; index < instances.size(); index++) {
+        if (polls.get(index).isAnswered() && (index > 0 || ++busyStepCount % 12 == 0)) {
+          OrderBatch batch = polls.get(index).getReply().getOrders();
+          List<Long> blockedIds = index > 0 && step < 1_200 ? listUndoIds(batch) : List.of();
+          blockedCount += blockedIds.size();
+          recoveredCount += index > 0 && step >= 1_200 ? batch.getUndosCount() : 0;
+          // A client's poll is in the frame of its report, so it precedes the next delivery.
+          polls.set(index, instances.get(index).poll());
+          instances
+              .get(index)
+              .report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(blockedIds));
+        }
+      }
+    }
+
+    assertThat(blockedCount).isLessThan(120);
+    assertThat(recoveredCount).isGreaterThan(120);
+  }
+
+  @Test
   void slowInstanceThatPassesTheProbeGetsTheFailedBatch() {
     cluster.rollBack(stock.prepare(1));
     stock.report(stock.receiveOrders(), OrderReport.newBuilder().setFailure("unreachable"));

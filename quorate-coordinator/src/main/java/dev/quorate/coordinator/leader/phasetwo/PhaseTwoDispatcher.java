@@ -18,6 +18,8 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Reply;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * order leaves the replicated state only when a report about it is logged.
  *
  * <p>Batches stay with an instance while it applies them quickly and completely. Otherwise it moves
- * to the end of the queue of polls, so every instance is tried before any is tried again.
+ * to the end of the queue of polls, so every instance is tried before any is tried again. One that
+ * keeps failing all of its first attempts is passed over for a while.
  */
 public final class PhaseTwoDispatcher {
 
@@ -360,6 +363,12 @@ public final class PhaseTwoDispatcher {
     // A late callback settles only by a repetition.
     window.recordArrivals(
         Integer.toUnsignedLong(report.getLateSuccessCount()) * PhaseTwoWindow.ORDER_COST);
+    if (report.getLateSuccessCount() != 0
+        || countAppliedOrders(reported, report) > completion.succeededRetryCount()) {
+      polls.recordAppliedFirstAttempt(session);
+    } else if (reported.getFirstAttemptCount() > 0) {
+      polls.recordFailedFirstAttempts(session);
+    }
     if (reported.retryCount() > 0 && completion.succeededRetryCount() == reported.retryCount()) {
       polls.recordCompleteRetry(session);
     }
@@ -398,6 +407,16 @@ public final class PhaseTwoDispatcher {
     }
   }
 
+  private static long countAppliedOrders(Claim reported, OrderReport report) {
+    if (report.getBlockedTransactionIdsCount() == 0) {
+      return reported.orders().size();
+    }
+    LongSet blockedIds = new LongOpenHashSet(report.getBlockedTransactionIdsList());
+    return reported.orders().stream()
+        .filter(order -> !blockedIds.contains(order.transactionId()))
+        .count();
+  }
+
   private void recordProgress() {
     lastFailure = null;
     batchBackoff.recordProgress();
@@ -429,6 +448,7 @@ public final class PhaseTwoDispatcher {
     writes.recordFailure(cause, context.nowMs);
     lastLatencyMs = 0;
     polls.setPreferredSession(null);
+    polls.clearDemotions();
     window.recordFailure();
   }
 

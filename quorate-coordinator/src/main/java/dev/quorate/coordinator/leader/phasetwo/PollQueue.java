@@ -25,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class PollQueue {
   private static final int MAX_POLL_COUNT = 10_000;
 
+  /** Fewer failed batches in a row may only show that their orders are blocked everywhere. */
+  private static final int DEMOTION_FAILURE_COUNT = 3;
+
+  private static final long DEMOTION_MS = 10_000;
+
+  /** The consecutive batches in which an instance has applied no first attempt. */
+  private record Failures(int batchCount, long lastTimeMs) {}
+
   private final LeaderContext context;
   private final DatabaseBinder binder;
   private final long fencingTerm;
@@ -33,6 +41,8 @@ final class PollQueue {
 
   /** By session, the number of its latest retry, unless that has applied every retried order. */
   private final Map<ClientSession, Long> retryNumbers = new HashMap<>();
+
+  private final Map<ClientSession, Failures> failuresBySession = new HashMap<>();
 
   private long retryCount;
   private long nextVerificationMs;
@@ -66,8 +76,39 @@ final class PollQueue {
     }
   }
 
+  /** A demoted instance gets the batch only if no other instance polls. */
   Request takePoll() {
+    if (!failuresBySession.isEmpty()) {
+      for (Request poll : polls) {
+        if (!isDemoted(poll.session())) {
+          polls.remove(poll);
+          return poll;
+        }
+      }
+    }
     return polls.remove();
+  }
+
+  private boolean isDemoted(ClientSession session) {
+    return failuresBySession.get(session) instanceof Failures failures
+        && failures.batchCount() >= DEMOTION_FAILURE_COUNT
+        && context.nowMs - failures.lastTimeMs() < DEMOTION_MS;
+  }
+
+  void recordFailedFirstAttempts(ClientSession session) {
+    int batchCount =
+        failuresBySession.get(session) instanceof Failures failures ? failures.batchCount() : 0;
+    failuresBySession.put(
+        session, new Failures(Math.min(batchCount + 1, DEMOTION_FAILURE_COUNT), context.nowMs));
+  }
+
+  void recordAppliedFirstAttempt(ClientSession session) {
+    failuresBySession.remove(session);
+  }
+
+  /** Follows a failed delivery, because only a demoted instance may reach the database. */
+  void clearDemotions() {
+    failuresBySession.clear();
   }
 
   /**
@@ -90,6 +131,7 @@ final class PollQueue {
 
   void removeSession(ClientSession session) {
     retryNumbers.remove(session);
+    failuresBySession.remove(session);
     polls.removeIf(poll -> poll.session().equals(session));
     foreignPolls.removeIf(poll -> poll.session().equals(session));
   }
