@@ -252,6 +252,9 @@ final class Deliveries {
     }
     startNanosByRunningTask.remove(task);
     skipRemainingEvents(task);
+    if (failure != null) {
+      workers.recordFailedTask();
+    }
   }
 
   private void recordResults(List<Entry> entries, @Nullable Throwable failure) {

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads that call one listener. The pool has a further thread for each blocked call, so that
@@ -19,10 +21,30 @@ final class Workers extends ThreadPoolExecutor {
   private static final long BLOCKED_CALL_NANOS = SECONDS.toNanos(5);
 
   private final Map<Thread, Long> callStartNanosByThread = new ConcurrentHashMap<>();
+  private final AtomicInteger failureCount = new AtomicInteger();
+  private final BlockingDeque<Runnable> tasks;
 
   Workers(ThreadFactory threadFactory) {
-    super(THREAD_COUNT, THREAD_COUNT, 1, MINUTES, new LinkedBlockingQueue<>(), threadFactory);
+    this(threadFactory, new LinkedBlockingDeque<>());
+  }
+
+  private Workers(ThreadFactory threadFactory, BlockingDeque<Runnable> tasks) {
+    super(THREAD_COUNT, THREAD_COUNT, 1, MINUTES, tasks, threadFactory);
+    this.tasks = tasks;
     allowCoreThreadTimeOut(true);
+  }
+
+  /**
+   * After every second failure the newest task is next, so that it does not wait for a backlog of
+   * failing ones. No two tasks have the same key. Only a worker calls it.
+   */
+  void recordFailedTask() {
+    if (failureCount.incrementAndGet() % 2 == 0) {
+      Runnable newest = tasks.pollLast();
+      if (newest != null) {
+        tasks.addFirst(newest);
+      }
+    }
   }
 
   void recordCallStart() {

@@ -18,7 +18,7 @@ final class KafkaBroker implements AutoCloseable {
   private final int port;
   private Process process;
 
-  KafkaBroker(Path directory) throws IOException, InterruptedException {
+  KafkaBroker(Path directory, String... extraSettings) throws IOException, InterruptedException {
     this.directory = directory;
     settingsFile = directory.resolve("kafka.properties");
     port = reservePort();
@@ -35,7 +35,8 @@ final class KafkaBroker implements AutoCloseable {
         broker.heartbeat.interval.ms=500
         broker.session.timeout.ms=3000
         """
-            .formatted(port, reservePort(), directory));
+                .formatted(port, reservePort(), directory)
+            + String.join("\n", extraSettings));
     startJava(
         "kafka.tools.StorageTool",
         "format",

@@ -33,6 +33,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
@@ -176,6 +178,37 @@ class KafkaPublisherTest {
             .hasMessageContaining(expectedMessages.get(index));
       }
     }
+  }
+
+  @Test
+  void firstAttemptDoesNotBlockForAMissingTopicBesideAnExistingOne(@TempDir Path directory)
+      throws Exception {
+    try (KafkaBroker broker = new KafkaBroker(directory, "auto.create.topics.enable=false");
+        Admin admin =
+            Admin.create(
+                Map.of(
+                    "bootstrap.servers",
+                    broker.getAddress(),
+                    "default.api.timeout.ms",
+                    (int) TIMEOUT.toMillis()));
+        KafkaPublisher publisher =
+            new KafkaPublisher(
+                Map.of("bootstrap.servers", broker.getAddress(), "max.block.ms", 30_000))) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+      publisher.sendEvent(createEvent(TOPIC, 0)).get();
+
+      assertThatThrownBy(() -> publisher.sendEvent(createEvent("missing", 0)).get())
+          .hasMessageContaining("The last send to topic missing");
+      publisher.sendEvent(createEvent(TOPIC, 0)).get();
+
+      admin.createTopics(List.of(new NewTopic("missing", 1, (short) 1))).all().get();
+      publisher.sendEvent(createEvent("missing", 1)).get();
+      publisher.sendEvent(createEvent("missing", 0)).get();
+    }
+  }
+
+  private static OutboxEvent createEvent(String topic, int failureCount) {
+    return new OutboxEvent(new UUID(0, 0), 0, topic, null, new byte[0], failureCount, null);
   }
 
   private static KafkaPublisher createPublisher(Object partitioner) {

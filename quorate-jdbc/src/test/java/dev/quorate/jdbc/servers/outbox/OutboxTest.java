@@ -33,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -440,6 +441,39 @@ class OutboxTest {
     listenerEnd.countDown();
     waitUntilEmpty();
     assertThat(callCount).hasValue(keyCount * eventCount);
+  }
+
+  /** Each permit lets one call fail, and the backlog has far more events than there are permits. */
+  @Test
+  void newEventPassesQueuedFirstAttemptsThatFail() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    publishBacklog(400, index -> "failing-" + index, "");
+    publishLocally("other", "other key");
+    Semaphore failurePermits = new Semaphore(0);
+    outbox.addListener(
+        "mail",
+        event -> {
+          if (event.key().equals("other")) {
+            recordEvent(event);
+          } else if (event.failureCount() == 0) {
+            failurePermits.acquire();
+            throw new IllegalStateException("Intended failure");
+          }
+        });
+    // The relay retries and deletes an event only after it has queued all events of the page.
+    failurePermits.release();
+    createWait()
+        .until(
+            () -> outbox.listBacklogs().stream().allMatch(backlog -> backlog.eventCount() <= 400));
+
+    failurePermits.release(4);
+
+    try {
+      createWait().until(() -> !payloads.isEmpty());
+    } finally {
+      failurePermits.release(400);
+    }
+    waitUntilEmpty();
   }
 
   /** The retries block, so no pass over them can end. */

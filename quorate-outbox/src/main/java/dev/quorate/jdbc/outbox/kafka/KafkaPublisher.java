@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -40,6 +41,8 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
   /** An upper bound for the header of a batch, and the lengths and the headers of its record. */
   private static final int RECORD_OVERHEAD_BYTES = 256;
 
+  private static final long NEW_TOPIC_TIMEOUT_MS = 500;
+
   private static final Pattern VALID_TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
   private static final Set<String> RESERVED_TOPICS =
       Set.of(
@@ -55,6 +58,9 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
 
   /** Each send to such a topic would block, so only one retry at a time tries it. */
   private final Map<String, Semaphore> probePermitsByMissingTopic = new ConcurrentHashMap<>();
+
+  /** The topics for which the producer has had metadata. */
+  private final Set<String> knownTopics = ConcurrentHashMap.newKeySet();
 
   /** Null until a host of {@code bootstrap.servers} has had an address. */
   private volatile @Nullable Producer<byte[], byte[]> producer;
@@ -79,7 +85,7 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     values.remove("bootstrap.resolve.timeout.ms");
     // The relay forms the batches, and a delay would limit the rate of a busy key.
     values.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, 0);
-    // The first events for a missing topic block their batches this long.
+    // A retry for a missing topic blocks its batch this long.
     values.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, 5_000);
     boolean hasSizeLimit = values.containsKey(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
     // An instance with another limit may have stored a larger event, which the broker may accept.
@@ -135,6 +141,9 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     if (event.traceParent() != null) {
       record.headers().add("traceparent", event.traceParent().getBytes(UTF_8));
     }
+    if (event.failureCount() == 0) {
+      checkNewTopic(event.topic());
+    }
     Semaphore probePermit = probePermitsByMissingTopic.get(event.topic());
     if (probePermit != null && (event.failureCount() == 0 || !probePermit.tryAcquire())) {
       return CompletableFuture.failedFuture(
@@ -149,6 +158,35 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
         probePermit.release();
       }
     }
+  }
+
+  /**
+   * Marks {@code topic} as missing if its metadata is late, so that a retry waits for it instead of
+   * a batch with other topics. The first topic is exempt, because it waits for the connection too.
+   */
+  private void checkNewTopic(String topic) {
+    Producer<byte[], byte[]> existing = producer;
+    if (existing == null
+        || knownTopics.isEmpty()
+        || knownTopics.contains(topic)
+        || probePermitsByMissingTopic.containsKey(topic)) {
+      return;
+    }
+    boolean hasEnded =
+        CompletableFuture.supplyAsync(
+                () -> existing.partitionsFor(topic), KafkaPublisher::startLookupThread)
+            .handle((partitions, failure) -> true) // The send reports any failure.
+            .completeOnTimeout(false, NEW_TOPIC_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            .join();
+    if (!hasEnded) {
+      probePermitsByMissingTopic.putIfAbsent(topic, new Semaphore(1));
+    }
+  }
+
+  private static void startLookupThread(Runnable lookup) {
+    Thread thread = new Thread(lookup, "quorate-kafka-metadata");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   /**
@@ -172,6 +210,7 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
       probePermitsByMissingTopic.putIfAbsent(record.topic(), new Semaphore(1));
     } else {
       probePermitsByMissingTopic.remove(record.topic());
+      knownTopics.add(record.topic());
     }
     return result;
   }
