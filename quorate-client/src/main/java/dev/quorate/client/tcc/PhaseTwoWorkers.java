@@ -73,15 +73,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   private volatile long lastSetupNanos;
 
   PhaseTwoWorkers(TccStore store, BranchFinisher finisher, TccOptions options) {
-    this(
-        store,
-        finisher,
-        options,
-        task -> {
-          Thread thread = new Thread(task, "quorate-tcc-" + store.getResourceName());
-          thread.setDaemon(true);
-          return thread;
-        });
+    this(store, finisher, options, createThreadFactory("quorate-tcc-" + store.getResourceName()));
   }
 
   PhaseTwoWorkers(
@@ -95,6 +87,14 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
     var unused =
         dispatchers.scheduleWithFixedDelay(
             this::repeatDueCancels, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+  }
+
+  private static ThreadFactory createThreadFactory(String threadName) {
+    return task -> {
+      Thread thread = new Thread(task, threadName);
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 
   @Override
