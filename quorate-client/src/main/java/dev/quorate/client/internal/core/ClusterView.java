@@ -225,11 +225,15 @@ final class ClusterView {
 
   /** Returns whether the group's announced leader or a majority of its replicas is reachable. */
   boolean isGroupReachable(int groupId, long nowNanos) {
+    return isMajorityReachable(groupId, nowNanos)
+        || isReachable(getLeaderNodeId(groupId), nowNanos);
+  }
+
+  /** Returns true also if the group's replicas are unknown. */
+  boolean isMajorityReachable(int groupId, long nowNanos) {
     List<Integer> nodeIds = routes[groupId].getReplicaNodeIdsList();
     long reachableCount = nodeIds.stream().filter(nodeId -> isReachable(nodeId, nowNanos)).count();
-    return nodeIds.isEmpty()
-        || 2 * reachableCount > nodeIds.size()
-        || isReachable(getLeaderNodeId(groupId), nowNanos);
+    return nodeIds.isEmpty() || 2 * reachableCount > nodeIds.size();
   }
 
   int getLeaderNodeId(int groupId) {

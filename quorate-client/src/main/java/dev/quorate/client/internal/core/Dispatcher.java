@@ -265,6 +265,7 @@ final class Dispatcher {
       GroupSession session = sessions.get(index);
       session.tick(nowNanos);
       homeGroupSelector.rerouteBegins(session, nowNanos);
+      homeGroupSelector.refuseKeyedBegins(session, nowNanos);
     }
     if (topologyRefresher.isDue(nowNanos)) {
       topologyRefresher.handleDeadline(nowNanos, sessions.stream().allMatch(GroupSession::isIdle));

@@ -142,6 +142,19 @@ final class HomeGroupSelector {
     }
   }
 
+  /**
+   * Refuses the overdue keyed begins on the minority side. They cannot move to another group, so
+   * they wait for an election while a majority is reachable.
+   */
+  void refuseKeyedBegins(GroupSession session, long nowNanos) {
+    if (session.getTracker().isFailing(nowNanos)
+        && !view.isMajorityReachable(session.getGroupId(), nowNanos)) {
+      session
+          .removeCalls(call -> KeyedBegin.isOverdueBegin(call, beginTimeoutNanos, nowNanos))
+          .forEach(call -> call.handleFailure(session.createTimeoutFailure(call, nowNanos)));
+    }
+  }
+
   /** Starts at a random group, so that the clients of a failed group spread over the others. */
   private Candidate findBestOtherGroup(long nowNanos) {
     int failedNodeId = sessions.apply(currentGroupId).getTracker().getPresumedLeaderNodeId();

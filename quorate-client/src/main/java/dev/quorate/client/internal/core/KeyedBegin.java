@@ -48,6 +48,14 @@ final class KeyedBegin {
     waitEndNanos = getTimeNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
   }
 
+  /**
+   * Returns whether {@code call} is a keyed begin that has waited for {@code timeoutNanos}. It may
+   * fail even if it was logged, because its failure rolls that transaction back.
+   */
+  static boolean isOverdueBegin(Call call, long timeoutNanos, long nowNanos) {
+    return call instanceof KeyCall && nowNanos - call.getStartNanos() >= timeoutNanos;
+  }
+
   /** A transaction that begins after the result was cancelled is rolled back. */
   CompletableFuture<GlobalTransaction> startAsync() {
     if (dispatcher.getFormatVersion() >= FormatVersions.V4) {

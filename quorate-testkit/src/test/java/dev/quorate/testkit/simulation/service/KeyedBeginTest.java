@@ -22,8 +22,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client's part of K1, in simulated time. */
 class KeyedBeginTest {
@@ -92,6 +95,43 @@ class KeyedBeginTest {
     awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 5_000)::commitAsync, 100);
   }
 
+  /** Node 0 does not exist, so the client then reaches no node. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "2, 0", "3, 0", "0, 3000", "1, 3000", "2, 3000", "3, 3000"})
+  void minoritySideRefusesWithinOneSecond(int minorityNodeId, long delayMs) {
+    startService(FormatVersions.LATEST);
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 100)::rollbackAsync, 100);
+    forEachLinkOfMinority(minorityNodeId, network::blockLink);
+    scheduler.runFor(delayMs);
+
+    assertFailure(ErrorCode.UNAVAILABLE, TIMEOUT, 1_000);
+
+    forEachLinkOfMinority(minorityNodeId, network::unblockLink);
+    scheduler.runFor(2_000);
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 5_000)::commitAsync, 100);
+  }
+
+  @Test
+  void beginWaitsForAnElectionWhileAMajorityIsReachable() {
+    startService(FormatVersions.LATEST);
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 100)::rollbackAsync, 100);
+    int groupId = BusinessKey.computeGroupId(new BusinessKey(KEY).computeHash(), 3);
+    int leaderId = cluster.findLeader(groupId).orElseThrow().getId();
+    int followerId = leaderId % 3 + 1;
+    int otherFollowerId = followerId % 3 + 1;
+    for (int hostId : List.of(followerId, otherFollowerId, CLIENT_HOST_ID)) {
+      network.blockLink(leaderId, hostId);
+    }
+    network.blockLink(followerId, otherFollowerId);
+    CompletableFuture<GlobalTransaction> begin = beginWithKey(TIMEOUT);
+    scheduler.runFor(2_000);
+    assertThat(begin).isNotDone();
+
+    network.unblockLink(followerId, otherFollowerId);
+
+    awaitResult(awaitResult(() -> begin, 4_000)::commitAsync, 1_000);
+  }
+
   /** The node leads again when the copy arrives, and has seen no later begin of the client. */
   @Test
   void lateCopyAtANewLeaderTakesNoKey() {
@@ -132,6 +172,18 @@ class KeyedBeginTest {
         });
 
     assertFailure(ErrorCode.INVALID_REQUEST, TIMEOUT, 100);
+  }
+
+  private static void forEachLinkOfMinority(
+      int minorityNodeId, BiConsumer<Integer, Integer> action) {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      for (int hostId : List.of(minorityNodeId, CLIENT_HOST_ID)) {
+        if (nodeId != minorityNodeId && hostId != 0) {
+          action.accept(nodeId, hostId);
+          action.accept(hostId, nodeId);
+        }
+      }
+    }
   }
 
   private void transferLeadership(int groupId, int nodeId) {
