@@ -69,17 +69,14 @@ final class QueueTicketTest extends UndecidedWriteTest {
   @Test
   void queryBesideItsTicketOmitsAnUndoneWrite() throws SQLException {
     GlobalTransaction writer = beginWriter(INCREMENT + 2);
-    CompletableFuture<Void> ticketGrant = new CompletableFuture<>();
     CompletableFuture<Void> holder =
-        startTicketHolder(
+        startWaitingQuery(
             connection -> {
-              ticketGrant.complete(null);
               assertThat(
                       queryStrings(
                           connection, "SELECT quantity FROM stock WHERE id IN (1, 2) ORDER BY id"))
                   .containsExactly("12", "20");
             });
-    waitUntilQueryWaits(ticketGrant, holder);
 
     writer.rollback();
 
@@ -89,14 +86,11 @@ final class QueueTicketTest extends UndecidedWriteTest {
   @Test
   void waitingQueryReleasesTheTicketThatItsWriterNeeds() throws SQLException {
     GlobalTransaction writer = beginWriter(INCREMENT + 2);
-    CompletableFuture<Void> ticketGrant = new CompletableFuture<>();
     CompletableFuture<Void> holder =
-        startTicketHolder(
+        startWaitingQuery(
             connection -> {
-              ticketGrant.complete(null);
               assertThat(queryString(connection, QUERY + 2)).isEqualTo("21");
             });
-    waitUntilQueryWaits(ticketGrant, holder);
 
     wrapped.execute(writer, INCREMENT + 1);
     writer.commit();
@@ -127,13 +121,21 @@ final class QueueTicketTest extends UndecidedWriteTest {
     assertThat(readQuantities()).containsExactly("12", "21", "30");
   }
 
-  private void waitUntilQueryWaits(
-      CompletableFuture<Void> ticketGrant, CompletableFuture<Void> holder) {
+  /** Like {@link #startTicketHolder}, and returns once {@code query} waits at the coordinator. */
+  private CompletableFuture<Void> startWaitingQuery(ConnectionAction query) throws SQLException {
+    CompletableFuture<Void> ticketGrant = new CompletableFuture<>();
+    CompletableFuture<Void> holder =
+        startTicketHolder(
+            connection -> {
+              ticketGrant.complete(null);
+              query.runAction(connection);
+            });
     createWait()
         .until(
             () ->
                 holder.isDone()
                     || (ticketGrant.isDone() && wrapped.readStatus().waiterCount() > 0));
+    return holder;
   }
 
   /** Runs {@code action} in a local transaction whose increment of row 1 has waited for another. */
