@@ -29,6 +29,7 @@ class LocalTransaction {
   hasFailedQuery = false;
   hasUnnamedCode = false;
   hasLockOrControl = false;
+  hasSetConstraints = false;
   readonly routineNames = new Set<string>();
   /** The values that `SET LOCAL` has replaced, by name. Releasing a savepoint does not restore them. */
   readonly previousSettings = new Map<string, unknown>();
@@ -207,9 +208,13 @@ export class BranchSession implements OpenBranch {
       );
     }
     // Those of earlier work must not get these settings.
-    if (localSettingNames.length > 0 && transaction?.isExclusive !== true) {
+    // Firing them would revert a SET CONSTRAINTS, so they fire before it.
+    const needsTriggers =
+      (localSettingNames.length > 0 || (effects.setsConstraints && transaction !== undefined)) &&
+      transaction?.hasSetConstraints !== true;
+    if (needsTriggers && transaction?.isExclusive !== true) {
       await this.#fireDeferredTriggers();
-    } else if (localSettingNames.length > 0 && transaction?.mayHaveWritten === false) {
+    } else if (needsTriggers && transaction?.mayHaveWritten === false) {
       // Its savepoints must stay, and a rollback to one makes the triggers pending again.
       if (this.#mayHavePendingTriggers && !transaction.hasFailedQuery) {
         await this.#runDeferredTriggers();
@@ -234,6 +239,7 @@ export class BranchSession implements OpenBranch {
     transaction.isExclusive ||= !effects.isPlainQuery;
     transaction.mayHaveWritten ||= effects.isWrite || effects.callsUnknownCode;
     transaction.hasTriedToWrite ||= effects.isWrite;
+    transaction.hasSetConstraints ||= effects.setsConstraints;
     transaction.hasUnnamedCode ||= effects.hasUnnamedCode;
     transaction.hasLockOrControl ||= effects.hasLockOrControl;
     effects.routineNames.forEach((name) => transaction.routineNames.add(name));

@@ -42,6 +42,7 @@ export class ScriptEffects {
   /** Whether it changes a setting or an advisory lock of the session. */
   changesSession = false;
   changesSessionSetting = false;
+  setsConstraints = false;
   /** Whether it takes or releases an advisory lock, of the session or of the transaction. */
   usesAdvisoryLock = false;
 }
@@ -175,8 +176,10 @@ function scanControlStatement(tokens: string[], effects: ScriptEffects): void {
     effects.localSettingNames.push(
       qualifiedName ?? SETTING_NAMES_BY_KEYWORD.get(name) ?? removeQuotes(name),
     );
+  } else if (keyword === "set" && scope === "constraints") {
+    effects.setsConstraints = true;
   } else if (keyword === "set" || keyword === "reset") {
-    effects.changesSessionSetting ||= scope !== "constraints" && scope !== "transaction";
+    effects.changesSessionSetting ||= scope !== "transaction";
   }
 }
 

@@ -516,6 +516,25 @@ for (const settingSql of [
   });
 }
 
+for (const firstSql of ["SELECT 1", "SELECT FROM entry FOR UPDATE"]) {
+  addScenario(`a local setting keeps constraints deferred after ${firstSql}`, async (pool) => {
+    await observer.query(
+      "CREATE TABLE IF NOT EXISTS line (id int PRIMARY KEY, parent_id int REFERENCES line DEFERRABLE); TRUNCATE line",
+    );
+    await pool.query("INSERT INTO payment VALUES (1)");
+    await runStatements(
+      pool,
+      "BEGIN",
+      firstSql,
+      "SET CONSTRAINTS ALL DEFERRED",
+      "SET LOCAL shop.author = 'a'",
+      "INSERT INTO line VALUES (1, 2)",
+      "INSERT INTO line VALUES (2, NULL)",
+      "COMMIT",
+    );
+  });
+}
+
 /** Marks the point at which another session commits a debit of the wallet. */
 const CONCURRENT_DEBIT = "concurrent debit";
 const QUERY_SQL = "SELECT amount FROM entry WHERE name = $1";

@@ -6,8 +6,8 @@
 
 **Cause.** The check bound the enum as VARCHAR. InnoDB skips a locked row that an update does not select, but not for a locking query. The parser allowed one qualifier, and none in `SET`.
 
-**Fix.** PostgreSQL infers the type of a key's string. At that level, MySQL finds the keys without a lock, and then locks each row by its key and the update's condition. The parser accepts a schema, and a condition in parentheses.
+**Fix.** PostgreSQL infers the type of a key's string. At that level, MySQL finds the keys without a lock, and then locks each row by its key and the update's condition. The parser accepts a schema, parentheses, an alias without `AS`, a cast of the new value, and other terms in a query's conjunction.
 
-**Tests.** `LostUpdateTest`: `keyOfEnumTypeIsChecked`, `checkDoesNotWaitForRowThatUpdateSkips` and `qualifiedColumnsAreChecked`.
+**Tests.** `LostUpdateTest`: `keyOfEnumTypeIsChecked`, `checkDoesNotWaitForRowThatUpdateSkips`, `filtersAliasesAndCastsAreChecked` and `qualifiedColumnsAreChecked`.
 
 **Cost.** On MySQL at READ COMMITTED, one more round trip if the condition lacks the primary key. A row that begins to match between the check and the update is not checked. A table without a primary key, and an update with a `LIMIT`, can still wait.

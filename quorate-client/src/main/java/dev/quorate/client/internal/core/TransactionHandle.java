@@ -179,11 +179,10 @@ final class TransactionHandle implements GlobalTransaction {
     if (receipts.hasOpenCalls()) {
       context.markRollbackOnly("a call to a participant was unfinished at the commit");
     }
-    if (context.isRollbackOnly()) {
-      return decide(RollbackCause.BRANCH_FAILED, Status.COMMITTED);
-    }
+    // A request with a cause succeeds too, if an earlier one has committed.
+    RollbackCause cause = isExpired() ? RollbackCause.TIMED_OUT : null;
     CompletableFuture<Void> decision =
-        decide(isExpired() ? RollbackCause.TIMED_OUT : null, Status.COMMITTED);
+        decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : cause, Status.COMMITTED);
     List<ResourceName> preparedResources = receipts.listPreparedResources();
     return preparedResources.isEmpty() ? decision : awaitVisibility(decision, preparedResources);
   }

@@ -64,6 +64,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   /** Whether the owner began at the savepoint, and not with the branch. */
   private boolean hasSavepoint;
 
+  /** From the start of the owner. After a rollback, only a later setSchema is repeated. */
   private Runnable savepointSchemaState = () -> {};
 
   /** Whether it counts towards the {@link BranchLimit}. */
@@ -89,8 +90,23 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lock.lock();
     try {
       checkOpen();
+      // The caller may be another connection than that of the latest statement.
+      if (session == null
+          || !session.isBegun()
+          || !session.settings.mayReplaceSearchPath(settings)
+          || call.equals(DriverCall.BORROW)
+          || call.method().getName().equals("unwrap")) {
+        prepareSession(settings);
+        return call.invokeOn(getConnection());
+      }
+      SessionValues.SavedValue searchPath =
+          session.settings.saveValue("search_path", /* copyIndex= */ 0);
       prepareSession(settings);
-      return call.invokeOn(getConnection());
+      try {
+        return call.invokeOn(getConnection());
+      } finally {
+        searchPath.restoreValue();
+      }
     } finally {
       lock.unlock();
     }
@@ -108,7 +124,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       checkOpen();
       verifyBinding();
       awaitSession(transaction);
-      prepareSession(transaction.connection.getSettings());
+      if (session == null) {
+        prepareSession(transaction.connection.getSettings());
+      }
       enterTransaction(transaction, effects);
       try {
         Object result = runStatement(transaction, effects, statement, execution);
@@ -204,7 +222,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lostUpdates.forgetRows(readRowCount);
     lock.lock();
     try {
-      getSession().settings.recordRollback();
+      savepointSchemaState.run();
     } finally {
       lock.unlock();
     }
@@ -237,6 +255,10 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
    * {@code name} is unknown, and so empty.
    */
   void recordSettingChange(String name, boolean isLocal) throws SQLException {
+    if (name.equals(StatementEffects.SettingChange.CONSTRAINT_MODES)) {
+      Objects.requireNonNull(owner).hasSetConstraints = true;
+      return;
+    }
     if (LocalSettings.maySelectOtherRows(name)) {
       lostUpdates.forgetRows(0);
     }
@@ -456,8 +478,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       }
       if (getSession().values.switchUser(transaction.connection)) {
         lostUpdates.forgetRows(0);
-        getSession().settings.applySettings(transaction.connection.getSettings());
       }
+      prepareSession(transaction.connection.getSettings());
       boolean hasFiredTriggers = tryFireEarlierTriggers(transaction, effects);
       if (hasFiredTriggers || !transaction.equals(owner)) {
         startTransaction(transaction, effects);
@@ -490,6 +512,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         || transaction.isAutoCommit
         || transaction.access.mayWrite()
         || transaction.hasFailedStatement
+        || transaction.hasSetConstraints
         || effects.settingChanges().stream().noneMatch(StatementEffects.SettingChange::isLocal)) {
       return false;
     }
@@ -527,8 +550,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       // Any other statement is never rolled back alone, and keeps its predecessor's diagnostics.
       database.dialect.moveSavepoint(getConnection(), SAVEPOINT_NAME, hasSavepoint);
       hasSavepoint = true;
-      savepointSchemaState = getSession().settings.saveSchemaState();
     }
+    savepointSchemaState = getSession().settings.saveSchemaState();
   }
 
   private void beginTransaction(int firstIsolation) throws SQLException {

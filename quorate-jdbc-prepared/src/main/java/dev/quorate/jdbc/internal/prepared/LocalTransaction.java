@@ -38,6 +38,9 @@ final class LocalTransaction {
 
   boolean hasFailedStatement;
 
+  /** Whether it has run {@code SET CONSTRAINTS}, which firing deferred triggers would revert. */
+  boolean hasSetConstraints;
+
   /** Whether a batch, a script or a routine has failed, and may have left some of its writes. */
   boolean hasPartialWrite;
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns of a query, by position: a column of {@code table}, "*", or "" for anything else.
  *     Of an update, those that get a constant
- * @param conditions the constants of a WHERE clause that has only equalities, by column
+ * @param conditions the constants to which the WHERE clause limits columns. An update has none
+ *     unless they are its whole condition
  * @param source null for a query, and if a second evaluation could select other rows
  */
 record RowStatement(
@@ -46,6 +47,13 @@ record RowStatement(
   private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*+|\"[^\"]++\"|`[^`]++`");
   private static final Pattern CONSTANT = Pattern.compile("\\?|'[^']*+'|-?\\d++(?:\\.\\d++)?");
   private static final Set<String> TRAILING_CLAUSES = Set.of("order", "limit", "fetch", "offset");
+  private static final List<String> CONDITION_ENDS =
+      List.of("group", "having", "window", "order", "limit", "fetch", "offset", "for", "lock");
+
+  /** With one of these, the terms around an AND need not both hold. */
+  private static final List<String> NON_CONJUNCTIVE_TOKENS =
+      List.of("or", "xor", "|", "between", "case");
+
   private static final Set<String> LOCK_CLAUSE_STARTS =
       Set.of("for update", "for share", "for no", "for key", "lock in");
   private static final Set<String> JOIN_STARTS = Set.of("join", "left", "inner", "cross");
@@ -115,6 +123,7 @@ record RowStatement(
         boolean isColumn =
             isName(nameIndex)
                 && (nameIndex == endIndex - 1
+                    || (nameIndex == endIndex - 2 && isAlias(nameIndex + 1))
                     || (nameIndex == endIndex - 3 && getKeyword(nameIndex + 1).equals("as")));
         columns.add(isColumn ? tokens.get(nameIndex) : "");
         index = endIndex + 1;
@@ -125,11 +134,17 @@ record RowStatement(
     private RowStatement createQuery(
         int fromIndex, int tableEnd, List<String> columns, String qualifier, boolean isAlone) {
       int whereIndex = findToken("where", tableEnd, tokens.size());
+      int endIndex = tokens.size();
+      for (String keyword : CONDITION_ENDS) {
+        endIndex = findToken(keyword, whereIndex, endIndex);
+      }
+      Map<String, Constant> conditions = new LinkedHashMap<>();
+      collectEqualities(whereIndex + 1, endIndex, qualifier, isAlone, conditions);
       return new RowStatement(
           /* isUpdate= */ false,
           String.join("", tokens.subList(fromIndex + 1, tableEnd)),
           columns,
-          parseConditions(whereIndex + 1, qualifier, isAlone),
+          conditions,
           /* source= */ null);
     }
 
@@ -148,7 +163,12 @@ record RowStatement(
       int clauseEnd = findToken("returning", setIndex, tokens.size());
       int whereIndex = findToken("where", setIndex, clauseEnd);
       String qualifier = joinNames(hasAlias ? aliasIndex : 1, setIndex);
-      Map<String, Constant> conditions = parseConditions(whereIndex + 1, qualifier, true);
+      Map<String, Constant> conditions = new LinkedHashMap<>();
+      int conditionEnd = findToken("limit", whereIndex, findToken("order", whereIndex, clauseEnd));
+      if (!collectEqualities(
+          whereIndex + 1, conditionEnd, qualifier, /* isAlone= */ true, conditions)) {
+        conditions.clear();
+      }
       if (findToken("from", setIndex, whereIndex) < whereIndex) {
         return null;
       }
@@ -167,7 +187,7 @@ record RowStatement(
         } else if (mentionCounts.getOrDefault(normalizeName(tokens.get(index)), 0) > 1) {
           columns.clear();
           break;
-        } else if (endIndex == index + 3 && isConstant(index + 2)) {
+        } else if (isReplacement(index + 2, endIndex)) {
           columns.add(tokens.get(index));
         }
         index = endIndex + 1;
@@ -206,27 +226,54 @@ record RowStatement(
           offsets.get(startIndex), offsets.get(endIndex - 1) + tokens.get(endIndex - 1).length());
     }
 
-    /** Returns nothing unless the clause is a conjunction of equalities. */
-    private Map<String, Constant> parseConditions(
-        int startIndex, String qualifier, boolean isAlone) {
-      Map<String, Constant> conditions = new LinkedHashMap<>();
-      boolean isEnclosed = getKeyword(startIndex).equals("(");
-      for (int index = isEnclosed ? startIndex + 1 : startIndex; ; index += 4) {
-        index = findColumn(index, qualifier, isAlone);
-        if (!isName(index) || !getKeyword(index + 1).equals("=") || !isConstant(index + 2)) {
-          return Map.of();
+    /** Adds the equalities that the range implies. Returns whether it has no other term. */
+    private boolean collectEqualities(
+        int startIndex,
+        int endIndex,
+        String qualifier,
+        boolean isAlone,
+        Map<String, Constant> conditions) {
+      // pgJDBC reads "??" as an operator, which would shift the indexes of parameters.
+      if (startIndex >= endIndex
+          || text.contains("??")
+          || NON_CONJUNCTIVE_TOKENS.stream()
+              .anyMatch(token -> findToken(token, startIndex, endIndex) < endIndex)) {
+        return false;
+      }
+      boolean isComplete = true;
+      for (int index = startIndex; index < endIndex; ) {
+        int termEnd = findToken("and", index, endIndex);
+        int nameIndex = findColumn(index, qualifier, isAlone);
+        if (isEnclosed(index, termEnd)
+            && !Set.of("select", "with").contains(getKeyword(index + 1))) {
+          isComplete &= collectEqualities(index + 1, termEnd - 1, qualifier, isAlone, conditions);
+        } else if (termEnd == nameIndex + 3
+            && isName(nameIndex)
+            && getKeyword(nameIndex + 1).equals("=")
+            && isConstant(nameIndex + 2)) {
+          long parameterCount = tokens.subList(0, index).stream().filter("?"::equals).count();
+          conditions.put(
+              tokens.get(nameIndex),
+              new Constant(tokens.get(nameIndex + 2), (int) parameterCount + 1));
+        } else {
+          isComplete = false;
         }
-        long parameterCount = tokens.subList(0, index).stream().filter("?"::equals).count();
-        conditions.put(
-            tokens.get(index), new Constant(tokens.get(index + 2), (int) parameterCount + 1));
-        if (!getKeyword(index + 3).equals("and")) {
-          boolean isComplete =
-              isEnclosed
-                  ? getKeyword(index + 3).equals(")") && endsTable(index + 4)
-                  : endsTable(index + 3);
-          return isComplete ? conditions : Map.of();
+        index = termEnd + 1;
+      }
+      return isComplete;
+    }
+
+    /** Returns whether one pair of parentheses encloses the whole range. */
+    private boolean isEnclosed(int startIndex, int endIndex) {
+      int depth = 0;
+      for (int index = startIndex; index < endIndex; index++) {
+        depth += getKeyword(index).equals("(") ? 1 : 0;
+        depth -= getKeyword(index).equals(")") ? 1 : 0;
+        if (depth == 0) {
+          return index > startIndex && index == endIndex - 1;
         }
       }
+      return false;
     }
 
     /**
@@ -284,6 +331,22 @@ record RowStatement(
 
     private boolean startsJoin(int index) {
       return JOIN_STARTS.contains(getKeyword(index));
+    }
+
+    /** Returns whether the range is a constant, with or without a cast. */
+    private boolean isReplacement(int startIndex, int endIndex) {
+      if (getKeyword(startIndex).equals("cast")) {
+        return isConstant(startIndex + 2)
+            && getKeyword(startIndex + 3).equals("as")
+            && isEnclosed(startIndex + 1, endIndex);
+      }
+      return isConstant(startIndex)
+          && (endIndex == startIndex + 1
+              || (endIndex == startIndex + 4 && getKeyword(startIndex + 1).equals(":")));
+    }
+
+    private boolean isAlias(int index) {
+      return isName(index) && !Set.of("isnull", "notnull").contains(getKeyword(index));
     }
 
     private boolean isName(int index) {

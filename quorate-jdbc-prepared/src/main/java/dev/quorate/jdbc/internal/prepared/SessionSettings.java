@@ -23,6 +23,8 @@ final class SessionSettings {
   /** The latest {@link DriverCall} or {@link Reset}. It is absent if the value is unknown. */
   private final Map<String, Object> appliedBySetter = new HashMap<>();
 
+  private boolean hasSavedSearchPath;
+
   SessionSettings(Connection connection, PreparedDialect dialect) {
     this.connection = connection;
     this.dialect = dialect;
@@ -61,7 +63,20 @@ final class SessionSettings {
   /** Returns what follows a return of the search path to its current value. */
   Runnable saveSchemaState() {
     Object applied = appliedBySetter.get("setSchema");
-    return () -> appliedBySetter.compute("setSchema", (unusedSetter, unusedCall) -> applied);
+    boolean isUnchanged = !resetsBySetter.containsKey("setSchema");
+    return () ->
+        appliedBySetter.compute(
+            "setSchema",
+            (setter, unusedCall) -> isUnchanged ? resetsBySetter.get(setter) : applied);
+  }
+
+  /** Returns whether {@link #applySettings} may replace a search path that SQL has set. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean mayReplaceSearchPath(Map<String, DriverCall> callsBySetter) {
+    Object call = callsBySetter.get("setSchema");
+    return hasSavedSearchPath
+        && appliedBySetter.get("setSchema")
+            != (call == null ? resetsBySetter.get("setSchema") : call);
   }
 
   /** Like {@link PreparedDialect#saveValue}. A later {@code setSchema} outlasts the restoration. */
@@ -70,6 +85,7 @@ final class SessionSettings {
     if (!name.equals("search_path")) {
       return value;
     }
+    hasSavedSearchPath = true;
     Runnable schemaState = saveSchemaState();
     return () -> {
       value.restoreValue();

@@ -35,7 +35,10 @@ record StatementEffects(
    * @param name empty if it is the parameter at {@code parameterIndex}, or computed in SQL
    * @param isLocal whether it ends with its transaction
    */
-  record SettingChange(String name, int parameterIndex, boolean isLocal) {}
+  record SettingChange(String name, int parameterIndex, boolean isLocal) {
+    /** The name of a {@code SET CONSTRAINTS}, which has no value to save. */
+    static final String CONSTRAINT_MODES = "constraint modes";
+  }
 
   /** In ascending order. */
   enum Access {

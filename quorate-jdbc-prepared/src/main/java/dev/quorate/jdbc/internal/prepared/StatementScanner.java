@@ -302,7 +302,9 @@ final class StatementScanner {
   private void recordSetCommand() {
     boolean isLocal = getToken(1).equals("local");
     int index = isLocal || getToken(1).equals("session") ? 2 : 1;
-    if (index < texts.size() && !Set.of("constraints", "transaction").contains(getToken(index))) {
+    if (getToken(index).equals("constraints")) {
+      settingChanges.add(new SettingChange(SettingChange.CONSTRAINT_MODES, 0, /* isLocal= */ true));
+    } else if (index < texts.size() && !getToken(index).equals("transaction")) {
       StringBuilder name = new StringBuilder(texts.get(index));
       for (; getToken(index + 1).equals(".") && index + 2 < texts.size(); index += 2) {
         name.append('.').append(texts.get(index + 2));

@@ -74,6 +74,8 @@ class HiddenEffectTest extends PreparedEngineTest {
               executeSql(connection, sql);
               connection.rollback();
               assertThat(queryString(connection, "SHOW search_path")).as(sql).isEqualTo("second");
+              connection.rollback(connection.setSavepoint());
+              assertThat(queryString(connection, "SHOW search_path")).as(sql).isEqualTo("second");
             }
             executeSql(connection, "SET LOCAL search_path = x");
             connection.setSchema("third");
@@ -81,6 +83,37 @@ class HiddenEffectTest extends PreparedEngineTest {
             assertThat(queryString(connection, "SHOW search_path")).isEqualTo("third");
             connection.commit();
           });
+    }
+  }
+
+  @Test
+  void searchPathOutlastsOtherConnectionsSchema() throws Exception {
+    assumeTrue(!engine.isMysql());
+    for (String setters : List.of("first", "second", "first second")) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            first -> {
+              String poolPath = queryString(first, "SHOW search_path");
+              try (Connection second = instance.dataSource.getConnection()) {
+                if (setters.contains("first")) {
+                  first.setSchema("a");
+                }
+                if (setters.contains("second")) {
+                  second.setSchema("b");
+                }
+                for (String path : List.of("c", "d")) {
+                  executeSql(first, "SET search_path = " + path);
+                  second.getSchema();
+                  assertThat(queryString(first, "SHOW search_path")).as(setters).isEqualTo(path);
+                  assertThat(queryString(second, "SHOW search_path"))
+                      .as(setters)
+                      .isEqualTo(setters.contains("second") ? "b" : poolPath);
+                  assertThat(queryString(first, "SHOW search_path")).as(setters).isEqualTo(path);
+                }
+              }
+            });
+      }
     }
   }
 
@@ -106,6 +139,31 @@ class HiddenEffectTest extends PreparedEngineTest {
     }
     assertThat(database.queryRows("SELECT entry FROM audit ORDER BY 1"))
         .containsExactly("1a", "2", "3a");
+  }
+
+  @Test
+  void localSettingKeepsConstraintsDeferred() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createAuditedTable();
+    database.execute("CREATE TABLE line (stock_id int REFERENCES stock DEFERRABLE)");
+    for (String firstSql : List.of("SELECT 1", "SELECT 1 FROM stock FOR UPDATE")) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              executeSql(connection, "INSERT INTO payment VALUES (1)");
+              connection.setAutoCommit(false);
+              executeSql(connection, firstSql);
+              executeSql(connection, "SET CONSTRAINTS ALL DEFERRED");
+              executeSql(connection, "SET LOCAL shop.author = 'a'");
+              executeSql(connection, "INSERT INTO line SELECT max(id) + 1 FROM stock");
+              executeSql(connection, "INSERT INTO stock SELECT max(id) + 1, 0 FROM stock");
+              connection.commit();
+            });
+        transaction.commit();
+      }
+    }
+    assertThat(database.queryRows("SELECT entry FROM audit")).containsExactly("1", "1");
   }
 
   @Test

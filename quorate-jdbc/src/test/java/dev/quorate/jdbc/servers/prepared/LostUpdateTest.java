@@ -86,6 +86,16 @@ class LostUpdateTest extends PreparedEngineTest {
   }
 
   @Test
+  void filtersAliasesAndCastsAreChecked() throws Exception {
+    assertConflict(QUERY + " AND (quantity IS NOT NULL OR false)", CONCURRENT_DEBIT, UPDATE);
+    assertConflict("SELECT quantity amount FROM stock WHERE id = 1", CONCURRENT_DEBIT, UPDATE);
+    assertConflict(QUERY, CONCURRENT_DEBIT, UPDATE.replace("5", "CAST(5 AS DECIMAL(9, 0))"));
+    for (String suffix : List.of(" AND false OR id = 2", " OR id = 2 ORDER BY id DESC")) {
+      assertThat(runStatements(QUERY + suffix, UPDATE)).as(suffix).isNull();
+    }
+  }
+
+  @Test
   void keyOfEnumTypeIsChecked() throws Exception {
     if (!engine.isMysql()) {
       database.execute("CREATE TYPE currency AS ENUM ('EUR')");

@@ -173,6 +173,8 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     assertThat(instance.conflicts.get(0)).contains("by hand");
     if (commits) {
       assertThatThrownBy(decision::join).hasCauseInstanceOf(CommitNotVisibleException.class);
+      assertThatThrownBy(transaction::rollback).isInstanceOf(RuntimeException.class);
+      assertThatThrownBy(transaction::commit).isInstanceOf(CommitNotVisibleException.class);
     } else {
       decision.join();
     }
