@@ -340,6 +340,19 @@ class LockWaitTest {
   }
 
   @Test
+  void deadlockWhoseRequestsShareAFreeRowHasAVictimWithoutAnyTimer() {
+    long first = cluster.begin();
+    long second = cluster.begin();
+    stock.lock(first, 1);
+    stock.lock(second, 2);
+
+    List<Call> waits = List.of(stock.lock(first, 2, 3), stock.lock(second, 1, 3));
+
+    assertThat(waits.stream().filter(Call::isAnswered).map(Call::getStatus))
+        .containsExactly(Status.DEADLOCK_VICTIM);
+  }
+
+  @Test
   void requestThatBlocksNoHolderStaysBehindOneOfSeveralRows() {
     stock.lock(cluster.begin(), 1);
     Call range = stock.lock(cluster.connectInstance(2).prepare(1), 1, 2);

@@ -220,18 +220,25 @@ public final class LockTable {
     return blockers;
   }
 
-  /** Returns the first waiter of each free key that {@code waiter} would write-lock but for it. */
+  /**
+   * Returns the first waiter of each free key that {@code waiter} would write-lock but for it. The
+   * result is empty if anything else blocks {@code waiter}.
+   */
   public List<Waiter> findWaitersAheadOnFreeKeys(Waiter waiter) {
     List<Waiter> waiters = new ArrayList<>(0);
-    for (long key : waiter.request().writeKeys()) {
-      if (!hasWriter(key)
+    for (int index = 0; index < waiter.getKeyCount(); index++) {
+      long key = waiter.getKey(index);
+      if (waiter.isWriteKey(index)
+          && !hasWriter(key)
           && getReservers(key).isEmpty()
           && queues.findConflictAhead(key, true, waiter.getPosition()) instanceof Waiter ahead
           && ahead.getTransactionId() != waiter.getTransactionId()) {
         waiters.add(ahead);
+      } else if (isBlockedOn(waiter, key, waiter.isWriteKey(index))) {
+        return List.of();
       }
     }
-    return waiters;
+    return List.copyOf(waiters);
   }
 
   /** Takes write locks, which must be grantable, and returns the keys that were not held yet. */

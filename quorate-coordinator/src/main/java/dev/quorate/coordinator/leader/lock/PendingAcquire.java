@@ -286,6 +286,7 @@ public final class PendingAcquire {
   LongSet passWaitersOfFreeKeys() {
     if (!(waiter instanceof Waiter queued)
         || computeScanIntervalMs() > 0
+        || (validation != null && validation.hasDependencies())
         || context.proposals.getFormatVersion() < FormatVersions.V5) {
       return LongSet.of();
     }
