@@ -11,3 +11,4 @@ A reservation had no identity at first, so its undo added to the new column. It 
 **Test.** `RecordedDefinitionTest` and `ReplacedCounterTest`.
 
 **Cost.** About 10 bytes and 2 more per column, for each table with an update or a delete in a record. A reservation's record grows by the names of its column and its type, and about 20 bytes, by the format; that was not measured. A batch that undoes reservations takes one more round trip.
+In a run on PostgreSQL, MySQL and SQLite, an instance of 0.4 undid eight such records of a halted process on each, and restored the stock.

@@ -17,6 +17,7 @@ waits in the wrapper. A replacement at the same position cannot be noticed witho
 The position alone made a conflict of every column that an unguarded `AFTER` had shifted ([upgrade-02](../../bugs/migrations/upgrade-02-added-column-parks-undo.md)). So these products also record hashes of the names of both neighbors.
 A shifted column is accepted if it still lies between them, and no column between the predecessor and it has the recorded type. Comparing only the type at the former position was rejected on paper: an old column of that type
 often moves there, and a column that is dropped and added again leaves none.
+A neighbor may be missing from the table if the position has decreased ([dropped-neighbor-parks-undo](../../bugs/migrations/dropped-neighbor-parks-undo.md)).
 
 A writer must have the current labels, or its record would be a false conflict. So the check of a table with an enum column also reads `pg_enum`, inside the existing statement.
 

@@ -113,6 +113,11 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     return retainsConnection;
   }
 
+  /** Returns whether the retained connection has no replacement yet. It never blocks. */
+  public boolean hasLostConnection() {
+    return retainsConnection && retained == null;
+  }
+
   public <T> T runAction(Action<S, T> action) throws SQLException {
     lock.lock();
     try {

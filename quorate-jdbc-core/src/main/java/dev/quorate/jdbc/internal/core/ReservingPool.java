@@ -52,20 +52,34 @@ public final class ReservingPool extends PoolWrapper {
   @Override
   public Connection getConnection() throws SQLException {
     Connection connection = getPool().getConnection();
-    ReservedBorrow reserved = isReserving ? findOrStartBorrow() : null;
-    long yieldNanos = reserved == null ? 0 : reserved.getRemainingYieldNanos();
-    if (reserved == null || yieldNanos <= 0) {
-      return connection;
+    // During a restart, phase two can get a dead connection, and then needs the next one too.
+    while (isReserving) {
+      ReservedBorrow reserved = findOrStartBorrow();
+      long yieldNanos = reserved == null ? 0 : reserved.getRemainingYieldNanos();
+      if (reserved == null || yieldNanos <= 0) {
+        break;
+      }
+      connection.close();
+      boolean hasSucceeded = awaitBorrow(reserved, yieldNanos);
+      connection = getPool().getConnection();
+      if (!hasSucceeded) {
+        break;
+      }
     }
-    connection.close();
+    return connection;
+  }
+
+  /** Returns whether {@code reserved} has got a connection within {@code timeoutNanos}. */
+  private static boolean awaitBorrow(ReservedBorrow reserved, long timeoutNanos) {
     try {
-      FutureWaits.getResult(reserved.result, yieldNanos, NANOSECONDS);
+      FutureWaits.getResult(reserved.result, timeoutNanos, NANOSECONDS);
+      return true;
     } catch (ExecutionException | TimeoutException failure) {
       LOGGER.debug("Phase two has not got a connection that was returned for it", failure);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
-    return getPool().getConnection();
+    return false;
   }
 
   /** Precedes the return of phase two's connection, which another borrower could take. */

@@ -90,20 +90,33 @@ public final class ColumnIdentity {
   /**
    * Returns whether this is the column of {@code recordedText}, which other columns have shifted.
    * It must still lie between its recorded neighbors. A renamed column would follow the
-   * predecessor, so no name between that and this column may satisfy {@code hasRecordedType}.
+   * predecessor, so no name between that and this column may satisfy {@code hasRecordedType}. A
+   * neighbor may have been dropped if the position has decreased, since a new column would not
+   * precede the one that it replaces.
    */
   public boolean isShiftedFrom(String recordedText, Predicate<String> hasRecordedType) {
     String[] parts = recordedText.split("/", -1);
     if (columnNames.isEmpty() || parts.length != 3) {
       return false;
     }
-    for (int index = position - 2; !hashName(columnNames, index).equals(parts[1]); index--) {
+    boolean hasLowerPosition = position < Integer.parseInt(parts[0]);
+    return (followsPredecessor(parts[1], hasRecordedType)
+            || (hasLowerPosition && !hasNameHash(parts[1], 0)))
+        && (hasNameHash(parts[2], position) || (hasLowerPosition && !hasNameHash(parts[2], 0)));
+  }
+
+  private boolean followsPredecessor(String nameHash, Predicate<String> hasRecordedType) {
+    for (int index = position - 2; !hashName(columnNames, index).equals(nameHash); index--) {
       if (index < 0 || hasRecordedType.test(columnNames.get(index))) {
         return false;
       }
     }
-    return IntStream.rangeClosed(position, columnNames.size())
-        .anyMatch(index -> hashName(columnNames, index).equals(parts[2]));
+    return true;
+  }
+
+  private boolean hasNameHash(String nameHash, int fromIndex) {
+    return IntStream.rangeClosed(fromIndex, columnNames.size())
+        .anyMatch(index -> hashName(columnNames, index).equals(nameHash));
   }
 
   /** Returns an empty text for an {@code index} outside {@code names}. */

@@ -9,8 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param text null if the account cannot see it, or it is in another language
  * @param schemas in which an unqualified name may be resolved, beside the session's namespace
  * @param validitySql a condition that holds until DDL replaces the text; null if none is needed
+ * @param triggerArguments those of a PostgreSQL trigger, separated by spaces; otherwise empty
  */
-public record SqlBody(@Nullable String text, List<String> schemas, @Nullable String validitySql) {
+public record SqlBody(
+    @Nullable String text,
+    List<String> schemas,
+    @Nullable String validitySql,
+    String triggerArguments) {
+  public SqlBody(@Nullable String text, List<String> schemas, @Nullable String validitySql) {
+    this(text, schemas, validitySql, "");
+  }
+
   public SqlBody(@Nullable String text, List<String> schemas) {
     this(text, schemas, null);
   }

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.session.PendingSession;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -17,6 +18,9 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
     implements CatalogReader {
   private static final Duration BATCH_WAIT_TIMEOUT = Duration.ofMillis(50);
 
+  /** Phase two may need the caller's connection, which only a failure returns to the pool. */
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(3);
+
   @Override
   public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
     Optional<T> result = tryReadCatalog(query);
@@ -24,8 +28,17 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
       return result.get();
     }
     try (PendingSession pending = new PendingSession(sessions, PhaseTwoWorker.THREADS)) {
+      long connectedNanos = System.nanoTime();
       while (result.isEmpty()) {
         Session session = pending.pollSession();
+        if (session != null || !phaseTwoSession.hasLostConnection()) {
+          connectedNanos = System.nanoTime();
+        } else if (System.nanoTime() - connectedNanos > RECONNECT_TIMEOUT.toNanos()) {
+          throw new SQLTransientConnectionException(
+              "Cannot read the catalog: phase two has lost its connection, and the pool has lent no other for %d s"
+                  .formatted(RECONNECT_TIMEOUT.toSeconds()),
+              "08001");
+        }
         result =
             session == null
                 ? tryReadCatalog(query)

@@ -170,7 +170,8 @@ final class IndirectAccess {
       if (collectsWrites || UncapturedCounterCheck.isCounterTable(resolver, name)) {
         for (Table table : resolver.resolveTables(name, body.schemas())) {
           writes.recordCounterRefusal(
-              UncapturedCounterCheck.findRefusal(resolver, requireNonNull(body.text()), table));
+              UncapturedCounterCheck.findRefusal(
+                  resolver, requireNonNull(body.text()), name, table));
         }
       }
     }
@@ -198,6 +199,9 @@ final class IndirectAccess {
     for (Visit visit : visits) {
       dynamicSql.addLiterals(requireNonNullElse(visit.body.text(), ""), syntax);
       schemas.addAll(visit.body.schemas());
+      if (!usesStatement) {
+        dynamicSql.addTriggerArguments(visit.body);
+      }
     }
     writes.recordCounterRefusal(
         UncapturedCounterCheck.findDynamicRefusal(resolver, dynamicSql, List.copyOf(schemas)));

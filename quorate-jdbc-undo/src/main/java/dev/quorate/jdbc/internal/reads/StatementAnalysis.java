@@ -169,7 +169,7 @@ final class StatementAnalysis {
       for (Table table : resolver.resolveTables(name, List.of())) {
         if (isUnsupported || !table.getPolicy().capturesLocalWrites()) {
           uncapturedWrites.recordCounterRefusal(
-              UncapturedCounterCheck.findRefusal(resolver, sql, table));
+              UncapturedCounterCheck.findRefusal(resolver, sql, name, table));
         }
       }
     }

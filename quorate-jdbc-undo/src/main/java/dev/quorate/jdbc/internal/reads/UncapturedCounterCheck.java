@@ -31,17 +31,22 @@ import org.jspecify.annotations.Nullable;
 final class UncapturedCounterCheck {
   private final NameResolver resolver;
   private final String sql;
+  private final RelationName targetName;
   private final Set<TableName> visitedTables = new HashSet<>();
 
-  private UncapturedCounterCheck(NameResolver resolver, String sql) {
+  private UncapturedCounterCheck(NameResolver resolver, String sql, RelationName targetName) {
     this.resolver = resolver;
     this.sql = sql;
+    this.targetName = targetName;
   }
 
-  /** Returns why {@code sql}, which writes {@code table} or a view, must not run; or null. */
-  static @Nullable String findRefusal(NameResolver resolver, String sql, Table table)
-      throws SQLException {
-    return new UncapturedCounterCheck(resolver, sql).inspectTable(table, List.of());
+  /**
+   * Returns why {@code sql}, which writes the table or view {@code table} as {@code name}, must not
+   * run; or null.
+   */
+  static @Nullable String findRefusal(
+      NameResolver resolver, String sql, RelationName name, Table table) throws SQLException {
+    return new UncapturedCounterCheck(resolver, sql, name).inspectTable(table, List.of());
   }
 
   /** Returns why code that composes its statements from {@code sql} must not run; or null. */
@@ -142,6 +147,9 @@ final class UncapturedCounterCheck {
       Table table, int columnIndex, BigDecimal lowerBound, List<String> viewTexts)
       throws SQLException {
     for (SetList list : SetList.findLists(sql, resolver.dialect().getSyntax())) {
+      if (list.targetNames().stream().noneMatch(targetName.name().text()::equalsIgnoreCase)) {
+        continue;
+      }
       for (Assignment assignment : list.assignments()) {
         int assignedIndex = table.findColumn(assignment.column().name());
         if (assignedIndex != columnIndex

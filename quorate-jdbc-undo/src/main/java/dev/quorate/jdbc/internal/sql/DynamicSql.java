@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.sql;
 
+import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ public final class DynamicSql {
           + "|\\bSET\\s*\\([^)]*\\b%1$s\\b";
 
   private final StringBuilder literals = new StringBuilder();
+  private final StringBuilder triggerArguments = new StringBuilder();
+  private boolean usesTriggerTable;
 
   /** Returns whether the statement {@code sql} runs the text of its own literals. */
   public static boolean runsLiterals(String sql, SqlEffects effects, SqlSyntax syntax)
@@ -50,9 +53,29 @@ public final class DynamicSql {
     }
   }
 
+  /** If only triggers run dynamic SQL, their arguments limit the names of computed tables. */
+  public void addTriggerArguments(SqlBody body) {
+    String text = String.valueOf(body.text());
+    if (compilePattern("\\bTG_ARGV\\b").matcher(text).find()) {
+      triggerArguments.append(body.triggerArguments());
+    }
+    usesTriggerTable |= compilePattern("\\bTG_(TABLE_NAME|RELNAME|RELID)\\b").matcher(text).find();
+  }
+
   public boolean mayUpdateTable(String tableName) {
     return hasMatch("\\bUPDATE\\b")
-        && (hasWord(tableName) || hasMatch("\\bUPDATE\\s(?:\\s*ONLY\\b)?" + COMPUTED_NAME));
+        && (hasWord(tableName)
+            || (hasMatch("\\bUPDATE\\s(?:\\s*ONLY\\b)?" + COMPUTED_NAME)
+                && mayComputeName(tableName)));
+  }
+
+  /** A backslash in the arguments escapes a character outside ASCII. */
+  private boolean mayComputeName(String tableName) {
+    return triggerArguments.isEmpty()
+        || usesTriggerTable
+        || compilePattern("\\\\|\\b" + Pattern.quote(tableName) + "\\b")
+            .matcher(triggerArguments)
+            .find();
   }
 
   /**

@@ -11,8 +11,10 @@ import java.util.List;
  *
  * @param endOffset the offset in the SQL text that follows the last assignment
  * @param precedesFrom whether a FROM clause follows the list
+ * @param targetNames identifiers that include the name of the updated table
  */
-public record SetList(List<Assignment> assignments, int endOffset, boolean precedesFrom) {
+public record SetList(
+    List<Assignment> assignments, int endOffset, boolean precedesFrom, List<String> targetNames) {
   /** Returns the lists of {@code sql} at any depth, by ascending {@code endOffset}. */
   public static List<SetList> findLists(String sql, SqlSyntax syntax) throws SQLException {
     List<SetList> lists = new ArrayList<>(1);
@@ -29,11 +31,27 @@ public record SetList(List<Assignment> assignments, int endOffset, boolean prece
             new SetList(
                 ExpressionParser.parseAssignments(tokens.slice(startIndex, endIndex)),
                 tokens.getToken(endIndex - 1).endOffset(),
-                tokens.isKeyword(endIndex, "FROM")));
+                tokens.isKeyword(endIndex, "FROM"),
+                listTargetNames(tokens, index, startIndex)));
       } else if (tokens.isSymbol(index, "({")) {
         collectLists(tokens.getGroup(index), lists);
       }
     }
+  }
+
+  /** An upsert or a MERGE names its table before {@code verbIndex}, and an UPDATE after it. */
+  private static List<String> listTargetNames(Tokens tokens, int verbIndex, int startIndex) {
+    boolean isClause = startIndex <= verbIndex + 2;
+    List<String> names = new ArrayList<>();
+    for (int index = startIndex - 1;
+        index >= (isClause ? 0 : verbIndex) && !tokens.isSymbol(index, ";");
+        index--) {
+      // SQLite also accepts a string as a name.
+      if (tokens.isIdentifier(index) || tokens.hasType(index, Token.Type.STRING)) {
+        names.add(tokens.getToken(index).text());
+      }
+    }
+    return names;
   }
 
   /** Returns -1 if the keyword at {@code verbIndex} has no list, as in {@code FOR UPDATE}. */

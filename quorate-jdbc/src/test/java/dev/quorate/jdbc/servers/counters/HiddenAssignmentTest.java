@@ -55,6 +55,41 @@ final class HiddenAssignmentTest extends EngineTest {
   }
 
   @Test
+  void safeTriggerMayAssignAnotherTablesColumnOfTheSameName() throws SQLException {
+    database.execute("CREATE TABLE wallet (balance INT)", "INSERT INTO wallet VALUES (5)");
+    String body = "UPDATE wallet SET balance = balance - NEW.id; UPDATE account SET note = 1";
+    String trigger = "CREATE TRIGGER pay AFTER INSERT ON payment FOR EACH ROW ";
+    if (engine == Engine.POSTGRESQL) {
+      createFunction("pay() RETURNS trigger", body + "; RETURN NULL");
+      database.execute(trigger + "EXECUTE FUNCTION pay()");
+    } else {
+      database.execute(trigger + "BEGIN " + body + "; END");
+    }
+
+    executeLocally("INSERT INTO payment VALUES (1)");
+
+    assertThat(database.queryRows("SELECT balance FROM wallet")).containsExactly("4");
+  }
+
+  @Test
+  void computedTableOfATriggerIsOneOfItsArguments() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Other triggers cannot run dynamic SQL");
+    createFunction(
+        "pay() RETURNS trigger",
+        "EXECUTE format('UPDATE %I SET balance = balance - 60', TG_ARGV[1]); RETURN NULL");
+    database.execute(
+        "CREATE TABLE wallet (balance INT)",
+        "INSERT INTO wallet VALUES (65)",
+        "CREATE TRIGGER pay AFTER INSERT ON payment FOR EACH ROW EXECUTE FUNCTION pay(1, 'wallet')",
+        "CREATE TRIGGER pay AFTER INSERT ON card FOR EACH ROW EXECUTE FUNCTION pay(1, 'account')");
+
+    executeLocally("INSERT INTO payment VALUES (1)");
+
+    assertThat(database.queryRows("SELECT balance FROM wallet")).containsExactly("5");
+    assertLocalRefusals("INSERT INTO card VALUES (2, 0)");
+  }
+
+  @Test
   void safeFunctionIsRefused() throws SQLException {
     assumeTrue(engine != Engine.SQLITE, "SQLite has no stored functions");
     if (engine == Engine.POSTGRESQL) {

@@ -35,8 +35,24 @@ final class ReplacedCounterTest extends EngineTest {
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
   }
 
+  @Test
+  void droppedNeighborsAreCompatible() throws Exception {
+    database.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, note TEXT, quantity INT, depot INT)",
+        "INSERT INTO stock VALUES (1, 'a', 10, 1)");
+
+    rollBackDebitOfExistingStock(
+        "ALTER TABLE stock DROP COLUMN note", "ALTER TABLE stock DROP COLUMN depot");
+
+    assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("10");
+  }
+
   private void rollBackDebitAfterDdl(String... ddlStatements) throws SQLException {
     createStock();
+    rollBackDebitOfExistingStock(ddlStatements);
+  }
+
+  private void rollBackDebitOfExistingStock(String... ddlStatements) throws SQLException {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, "UPDATE stock SET quantity = quantity - 3 WHERE id = 1");
     database.execute(ddlStatements);

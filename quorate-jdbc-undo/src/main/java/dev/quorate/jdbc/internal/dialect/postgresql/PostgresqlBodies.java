@@ -61,12 +61,13 @@ final class PostgresqlBodies {
   private static final String WRITTEN_SQL =
       "ANY (CAST(? AS oid) || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid))))";
 
-  /** The functions of each trigger and of its condition, with the trigger's first argument. */
+  /** The functions of each trigger and of its condition, with the trigger's arguments. */
   private static final String TRIGGERS_SQL =
       """
       SELECT DISTINCT unnest(tgfoid || ARRAY(SELECT refobjid FROM pg_depend
           WHERE classid = t.tableoid AND objid = t.oid AND refclassid = 'pg_proc'::regclass)),
-        split_part(encode(tgargs, 'escape'), chr(92) || '000', 1)
+        split_part(encode(tgargs, 'escape'), chr(92) || '000', 1),
+        replace(encode(tgargs, 'escape'), chr(92) || '000', ' ')
       FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgrelid = %s
         AND tgname <> 'quorate_write_guard'
       """
@@ -88,7 +89,7 @@ final class PostgresqlBodies {
   /** The functions of defaults and constraints. */
   private static final String EXPRESSIONS_SQL =
       """
-      SELECT DISTINCT refobjid, '' FROM (
+      SELECT DISTINCT refobjid, '', '' FROM (
           SELECT tableoid, oid, adrelid FROM pg_attrdef
           UNION ALL SELECT tableoid, oid, conrelid FROM pg_constraint
         ) AS expression (class_id, object_id, relation_id)
@@ -187,11 +188,14 @@ final class PostgresqlBodies {
         Queries.queryRows(
             connection,
             sql,
-            row -> new String[] {row.getString(2), row.getString(1)},
+            row -> new String[] {row.getString(2), row.getString(1), row.getString(3)},
             tableOid,
             tableOid)) {
-      bodies.addAll(
-          Queries.queryRows(connection, FUNCTION_SQL, PostgresqlBodies::mapBody, parameters));
+      for (SqlBody body :
+          Queries.queryRows(
+              connection, FUNCTION_SQL, PostgresqlBodies::mapBody, parameters[0], parameters[1])) {
+        bodies.add(new SqlBody(body.text(), body.schemas(), body.validitySql(), parameters[2]));
+      }
     }
     return bodies;
   }
