@@ -3,6 +3,7 @@ import { type Replacement, RowStatement } from "./row-statements.js";
 import { removeQuotes, type ScriptEffects } from "./statements.js";
 
 const MAX_ROW_COUNT = 1_000;
+const UUID_TYPE_ID = 2950;
 
 /** Booleans, numbers, text, UUIDs and JSON. Libraries replace the parsers of dates for each query. */
 const COMPARABLE_TYPE_IDS = new Set([16, 20, 21, 23, 25, 114, 701, 1042, 1043, 1700, 2950, 3802]);
@@ -76,6 +77,8 @@ interface Read {
   /** The index in each row of a column, by the result of `formatColumnId`. */
   indexesByColumnId: Map<string, number>;
   rows: ReadRow[];
+  /** Filled on demand. */
+  rowsByIndexAndValue: Map<number, Map<unknown, ReadRow[]>>;
 }
 
 /**
@@ -127,6 +130,7 @@ export class LostUpdateCheck {
         names: statement.tokens.map(removeQuotes),
         equalities: statement.parseEqualities(),
         indexesByColumnId,
+        rowsByIndexAndValue: new Map(),
         rows: rows.slice(0, MAX_ROW_COUNT).map((row) => keys.map((key) => formatValue(row[key]))),
       });
     }
@@ -238,7 +242,8 @@ function isLatestReadStale(
         return false;
       }
     } else if (isRecognized) {
-      const row = read.rows.find((each) =>
+      const candidates = keys.flatMap((key) => listCandidateRows(read, current, key));
+      const row = candidates.find((each) =>
         keyComparisons.some((key) => key.every((compare) => compare(each) === true)),
       );
       if (row !== undefined) {
@@ -247,6 +252,28 @@ function isLatestReadStale(
     }
   }
   return false;
+}
+
+/** Returns the rows of `read` that may have the current value of `key`, without a scan for each call. */
+function listCandidateRows(read: Read, current: CurrentRow, key: Column[]): ReadRow[] {
+  for (const part of key) {
+    const index = findIndex(read, part);
+    const value = current.get(part.name);
+    if (index !== undefined && value !== undefined) {
+      let rowsByValue = read.rowsByIndexAndValue.get(index);
+      if (rowsByValue === undefined) {
+        rowsByValue = new Map();
+        for (const row of read.rows) {
+          const rows = rowsByValue.get(row[index]) ?? [];
+          rows.push(row);
+          rowsByValue.set(row[index], rows);
+        }
+        read.rowsByIndexAndValue.set(index, rowsByValue);
+      }
+      return rowsByValue.get(formatCurrentValue(value, read.types)) ?? [];
+    }
+  }
+  return read.rows.slice(0, 1); // Only the constants of the query can match this key.
 }
 
 /** Its result tells whether a row of `read` has the current value of `column`, if that is known. */
@@ -261,7 +288,8 @@ function createComparison(
   if (value === undefined || (isKey && value.text === null)) {
     return () => undefined;
   } else if (index === undefined) {
-    const constant = read.equalities.get(column.name);
+    const spelling = read.equalities.get(column.name);
+    const constant = value.typeId === UUID_TYPE_ID ? spelling?.toLowerCase() : spelling;
     // Except for an integer, a constant can have another spelling than the server's.
     const isComparable =
       constant === value.text ||

@@ -5,7 +5,9 @@ import { locateTokens } from "./tokens.js";
 const NAME = /^["\p{L}_]/u;
 const CONSTANT = /^(?:\$\d+|'.*'|\d+)$/s;
 const REPLACEMENT =
-  /^(?:- )?(?:\$\d+|'(?:[^']|'')*'|\d+(?: \. \d+)?|null|true|false|"?excluded"? \. \S+)(?: : : \w+)?$/;
+  /^(?:cast \( )?(?:- )?(?:\$\d+|'(?:[^']|'')*'|\d+(?: \. \d+)?|null|true|false|"?excluded"? \. \S+)(?: (?:: :|as) \w+(?: \( [\d ,]+\))?)?(?: \))?$/;
+/** No cast, or one that does not change an integer or a string. */
+const KEY_CAST = /^(?:: : (?:int|integer|int4|int8|bigint|text|varchar|uuid))?$/;
 const CLAUSE_KEYWORDS = ["group", "having", "window", "order", "limit", "offset", "fetch", "for"];
 
 /** A second evaluation of a condition with one of these can select other rows. */
@@ -92,8 +94,8 @@ export class RowStatement {
       while (this.tokens[nameIndex + 1] === ".") {
         nameIndex += 2;
       }
-      const [name = "", operator, constant = ""] = this.tokens.slice(nameIndex, endIndex);
-      if (endIndex === nameIndex + 3 && operator === "=" && CONSTANT.test(constant)) {
+      const [name = "", operator, constant = "", ...cast] = this.tokens.slice(nameIndex, endIndex);
+      if (KEY_CAST.test(cast.join(" ")) && operator === "=" && CONSTANT.test(constant)) {
         const value = constant.startsWith("$") ? this.#getValue(constant) : removeQuotes(constant);
         if (/^(?:string|number|bigint)$/.test(typeof value)) {
           equalities.set(removeQuotes(name), String(value));

@@ -553,6 +553,9 @@ async function runBesideDebit(pool: pg.Pool, statements: string[]): Promise<void
 for (const [query = "", ...writes] of [
   [QUERY_SQL, REPLACE_SQL],
   [QUERY_SQL, INSERT_SQL, "BEGIN", REPLACE_SQL],
+  [`${QUERY_SQL}::text`, REPLACE_SQL],
+  [QUERY_SQL, "UPDATE entry SET amount = CAST(5 AS numeric(9, 0)) WHERE name = $1"],
+  [QUERY_SQL, "UPDATE entry SET amount = 5::numeric(9, 0) WHERE name = $1"],
   [QUERY_SQL, INSERT_SQL, "SELECT amount FROM entry WHERE name <> $1 FOR UPDATE", REPLACE_SQL],
   [
     QUERY_SQL,
@@ -602,6 +605,19 @@ test("a column with the name of its table is checked", async () => {
     await pool.query("SELECT id, stock FROM stock ORDER BY id, stock");
     await observer.query("UPDATE stock SET stock = 8");
     await pool.query("UPDATE stock SET stock = 5 WHERE stock.id = '1'");
+  });
+  assert.match(failure ?? "a commit", /another transaction has changed/);
+});
+
+test("a UUID in upper case is checked", async () => {
+  const id = "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11";
+  await observer.query(
+    `CREATE TABLE card (id uuid PRIMARY KEY, amount int); INSERT INTO card VALUES ('${id}', 9)`,
+  );
+  const { failure } = await observeRun("global", async (pool) => {
+    await pool.query("SELECT amount FROM card WHERE id = $1", [id]);
+    await observer.query("UPDATE card SET amount = 8");
+    await pool.query("UPDATE card SET amount = 5 WHERE id = $1", [id]);
   });
   assert.match(failure ?? "a commit", /another transaction has changed/);
 });

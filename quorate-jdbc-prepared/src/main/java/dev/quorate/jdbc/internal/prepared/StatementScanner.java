@@ -290,10 +290,14 @@ final class StatementScanner {
   private void inspectVariable(int signIndex, String keyword) {
     String previous = getToken(signIndex - 1);
     String operator = getToken(signIndex + 2);
+    int firstSignIndex = signIndex;
+    while (getToken(firstSignIndex - 1).equals(",") && getToken(firstSignIndex - 3).equals("@")) {
+      firstSignIndex -= 3;
+    }
     boolean isAssigned =
         operator.equals(":")
             || (keyword.equals("set") && operator.equals("="))
-            || (keyword.equals("select") && previous.equals("into"));
+            || (keyword.equals("select") && getToken(firstSignIndex - 1).equals("into"));
     if (isAssigned && !previous.equals("@") && signIndex + 1 < texts.size()) {
       settingChanges.add(new SettingChange(texts.get(signIndex + 1), 0, /* isLocal= */ false));
     }

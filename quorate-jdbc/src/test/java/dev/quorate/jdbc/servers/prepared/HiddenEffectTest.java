@@ -318,6 +318,23 @@ class HiddenEffectTest extends PreparedEngineTest {
   }
 
   @Test
+  void openConnectionsDoNotShareVariablesOfIntoClause() throws Exception {
+    assumeTrue(engine.isMysql());
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          first -> {
+            try (Connection second = instance.dataSource.getConnection()) {
+              executeSql(first, "SELECT 1, 2, 3 INTO @a, @b, @c");
+              String sql = "SELECT concat_ws('', @a, @b, @c)";
+              assertThat(queryString(second, sql)).isEmpty();
+              assertThat(queryString(first, sql)).isEqualTo("123");
+            }
+          });
+    }
+  }
+
+  @Test
   void statementOfFailedBranchReportsRollback() throws Exception {
     try (GlobalTransaction transaction = instance.beginTransaction()) {
       instance.runBound(
