@@ -259,7 +259,9 @@ function listCandidateRows(read: Read, current: CurrentRow, key: Column[]): Read
   for (const part of key) {
     const index = findIndex(read, part);
     const value = current.get(part.name);
-    if (index !== undefined && value !== undefined) {
+    if (value?.text === null) {
+      return []; // Many rows can have a null in a unique column.
+    } else if (index !== undefined && value !== undefined) {
       let rowsByValue = read.rowsByIndexAndValue.get(index);
       if (rowsByValue === undefined) {
         rowsByValue = new Map();
