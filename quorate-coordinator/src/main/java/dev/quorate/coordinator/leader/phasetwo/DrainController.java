@@ -15,6 +15,13 @@ final class DrainController {
   private static final long REPORT_EXPIRY_MS = 10_000;
 
   private static final long TARGET_DRAIN_TIME_MS = 120_000;
+
+  /**
+   * A limit that starts this soon after an election continues the drain of the previous leader,
+   * whose deadline is not logged. It gets the same time as its target.
+   */
+  private static final long INHERITED_DRAIN_TIME_MS = 30_000;
+
   private static final long RATE_TIME_CONSTANT_MS = 2_000;
 
   /** The bounds of the admitted transactions per finished one. */
@@ -23,6 +30,8 @@ final class DrainController {
   private static final double MAX_ADMISSION_RATIO = 2.0 / 3;
 
   private static final double MIN_ADMISSION_RATE_PER_MS = 0.001;
+
+  private final long startMs;
 
   /** Rises with the time of lagging batches, and falls with all other time. */
   private long lagMs;
@@ -35,6 +44,7 @@ final class DrainController {
   private double admissionRatePerMs = Double.POSITIVE_INFINITY;
 
   DrainController(long nowMs) {
+    startMs = nowMs;
     lastReportMs = nowMs;
   }
 
@@ -66,7 +76,8 @@ final class DrainController {
       return;
     }
     if (Double.isInfinite(admissionRatePerMs)) {
-      drainDeadlineMs = nowMs + TARGET_DRAIN_TIME_MS;
+      boolean isInherited = nowMs - startMs < INHERITED_DRAIN_TIME_MS;
+      drainDeadlineMs = nowMs + (isInherited ? INHERITED_DRAIN_TIME_MS : TARGET_DRAIN_TIME_MS);
     }
     double drainRatePerMs = (double) backlogCount / Math.max(1, drainDeadlineMs - nowMs);
     admissionRatePerMs =
