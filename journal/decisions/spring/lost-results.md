@@ -104,6 +104,11 @@ A stress run had 114 threads with tasks of 0 to 60 ms, and timeouts of 20 or 30 
 The last row is worse, probably because a starved sampler has more to do. At a load of about 60, the final version missed 31 of 3,787 against 11 of 3,835, and at one of about 80, 684 of 25,047 against 482 of 25,033.
 A second check just before the completion missed 651 of 24,705 there, so it was not kept. The cause is not established.
 
+A model then found that a plain future, such as that of an external call, hid both kinds of timeout if it completed the `allOf` during the fallback. Each sample now notes a substitute, and a caller that has gone on after its wait expired.
+A poller whose plain future completes between two polls leaves the same trace, so it now rolls back. The test's program "polling of allOf with an unwrapped future" did that, and now waits again first.
+After a timeout of `allOf(a, b)`, joining each task or a new `allOf` still rolls back if `a` had ended: a wait for a complete future leaves no trace.
+The same tester found that any MyBatis plugin made the check for batch sessions apply to all sessions. It now looks through the plugins' proxies (`MyBatisPluginTest`).
+
 **What failed.** The first version took its snapshots on the sampler's thread, under the probe's monitor. That delayed the samples: it missed 218 of 1,351 timed `get` calls against 67 of 1,354, and rolled back several times as many pollers. Snapshots now have their own thread, and the sampler never waits for one.
 The pollers' rollbacks came from probes that sampled different waits in one round, so a round now takes one sample of each caller. Another 8% of the `allOf` timeouts were missed because they expired between the write's end and the next sample, so the completion records the current wait.
 

@@ -24,6 +24,12 @@ final class PendingStages {
     /** Whether a source of the stage has ended after the timeout, while the caller did not wait. */
     volatile boolean isAbandoned;
 
+    /**
+     * Whether the caller has gone on with other work after the timeout. A plain future may complete
+     * the stage meanwhile, and no probe sees that.
+     */
+    volatile boolean precedesOtherWork;
+
     StageWait(SampledWait sampledWait, CompletableFuture<?> stage) {
       this.sampledWait = sampledWait;
       this.stage = stage;
@@ -126,13 +132,15 @@ final class PendingStages {
     isClosed = true;
     checkSubstitutes();
     StageWait wait = lastWait;
-    if (wait != null && (wait.isAbandoned || wait.hasExpiredWithoutResult())) {
+    if (wait != null
+        && (wait.isAbandoned || wait.precedesOtherWork || wait.hasExpiredWithoutResult())) {
       isLost = true;
     }
     return isLost;
   }
 
   private boolean sampleCaller() {
+    checkSubstitutes();
     if (isClosed
         || context.isRollbackOnly()
         || context.getRemainingTime().isZero()
@@ -140,6 +148,13 @@ final class PendingStages {
       return false;
     }
     SampledWait wait = caller.findWait();
+    StageWait previous = lastWait;
+    if (previous != null
+        && previous.hasExpiredWithoutResult()
+        && (wait == null
+            || (wait.isSameWait(inspectedWait) && !wait.isSameWait(previous.sampledWait)))) {
+      previous.precedesOtherWork = true;
+    }
     if (wait != null && !wait.isSameWait(queuedWait) && (wait.canExpire() || lastWait != null)) {
       queuedWait = wait;
       WaitSampler.addInspection(

@@ -21,9 +21,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs with a task that writes (the debit) and one that does not (the lookup). */
 @Timeout(120)
@@ -154,7 +156,7 @@ class FutureProgramTest {
               CompletableFuture<?> all = allOf(debit.future, unwrapped);
               debit.finishTask();
               waitForTimeout(all);
-              unwrapped.complete(true);
+              unwrapped.completeOnTimeout(true, SAMPLED_TIMEOUT_MILLIS, MILLISECONDS);
               all.join();
             }),
         named(
@@ -283,6 +285,26 @@ class FutureProgramTest {
               unwrapped.complete(true);
             }),
         named(
+            "timed get of allOf whose unwrapped future ends during the fallback",
+            (debit, lookup) -> {
+              CompletableFuture<Boolean> unwrapped = new CompletableFuture<>();
+              CompletableFuture<?> all = allOf(debit.future, unwrapped);
+              debit.finishTask();
+              waitForTimeout(all);
+              Thread.sleep(SAMPLED_TIMEOUT_MILLIS);
+              unwrapped.complete(true);
+            }),
+        named(
+            "completeOnTimeout on allOf whose unwrapped future ends during the fallback",
+            (debit, lookup) -> {
+              CompletableFuture<Boolean> unwrapped = new CompletableFuture<>();
+              CompletableFuture<?> all = allOf(debit.future, unwrapped);
+              debit.finishTask();
+              all.completeOnTimeout(null, 1, MILLISECONDS).join();
+              Thread.sleep(SAMPLED_TIMEOUT_MILLIS);
+              unwrapped.complete(true);
+            }),
+        named(
             "timed get of allOf after the debit",
             (debit, lookup) -> {
               CompletableFuture<?> all = allOf(debit.future, lookup.future);
@@ -349,6 +371,21 @@ class FutureProgramTest {
             });
 
     assertThat(context.getRollbackReason()).contains("got a timeout");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void substituteOfAComposedStageRollsBack() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              CompletableFuture<Integer> stage = debit.future.thenCompose(value -> lookup.future);
+              debit.finishTask();
+              stage.completeOnTimeout(0, SAMPLED_TIMEOUT_MILLIS, MILLISECONDS).join();
+              lookup.finishTask();
+            });
+
+    assertThat(context.isRollbackOnly()).isTrue();
   }
 
   private static TransactionContext runInTransaction(Program program) throws Exception {

@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.spring.internal.context.BufferedWrites;
+import java.lang.reflect.Proxy;
 import org.apache.ibatis.executor.BatchExecutor;
 import org.apache.ibatis.executor.CachingExecutor;
 import org.apache.ibatis.executor.Executor;
@@ -10,8 +11,10 @@ import org.apache.ibatis.mapping.MappedStatement;
 import org.apache.ibatis.plugin.Interceptor;
 import org.apache.ibatis.plugin.Intercepts;
 import org.apache.ibatis.plugin.Invocation;
+import org.apache.ibatis.plugin.Plugin;
 import org.apache.ibatis.plugin.Signature;
 import org.apache.ibatis.session.SqlSessionFactory;
+import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -24,18 +27,22 @@ public final class MyBatisPostProcessor implements BeanPostProcessor {
           method = "update",
           args = {MappedStatement.class, Object.class}))
   private static final class BatchVerifier implements Interceptor {
-    /** The proxy of an earlier plugin hides the executor's class, so it may be a batch executor. */
+    /** An unknown wrapper hides the executor's class, so it may be a batch executor. */
     @Override
     public Object plugin(Object target) {
-      Object executor =
-          target instanceof CachingExecutor
-              ? new DirectFieldAccessor(target).getPropertyValue("delegate")
-              : target;
-      return !(target instanceof Executor)
-              || executor instanceof SimpleExecutor
-              || executor instanceof ReuseExecutor
-          ? target
-          : Interceptor.super.plugin(target);
+      return target instanceof Executor && mayBufferWrites(target)
+          ? Interceptor.super.plugin(target)
+          : target;
+    }
+
+    private static boolean mayBufferWrites(@Nullable Object executor) {
+      if (executor instanceof CachingExecutor) {
+        return mayBufferWrites(new DirectFieldAccessor(executor).getPropertyValue("delegate"));
+      } else if (executor instanceof Proxy
+          && Proxy.getInvocationHandler(executor) instanceof Plugin plugin) {
+        return mayBufferWrites(new DirectFieldAccessor(plugin).getPropertyValue("target"));
+      }
+      return !(executor instanceof SimpleExecutor || executor instanceof ReuseExecutor);
     }
 
     @Override
