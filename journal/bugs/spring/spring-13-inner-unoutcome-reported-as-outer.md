@@ -4,6 +4,6 @@
 
 **Cause.** The inner transaction's `OutcomeUnknownException` left the outer method unchanged.
 
-**Fix.** It becomes the cause of the outer transaction's `TransactionRolledBackException`.
+**Fix.** It becomes the cause of an `OutcomeUnknownException` without an id. The first fix used a `TransactionRolledBackException`, which [invited a double write](inner-unknown-outcome-is-repeated.md).
 
-**Test.** `InitiatorOutcomeTest.unknownOutcomeOfInnerTransactionIsReportedAsRollback`
+**Test.** `InitiatorOutcomeTest.unknownOutcomeOfInnerTransactionIsReportedWithoutItsId`

@@ -24,7 +24,7 @@ public enum ErrorCode {
   CLOSED,
   /** The waiting thread was interrupted; its interrupt status is set. */
   INTERRUPTED,
-  /** A rollback was requested for a committed transaction. */
+  /** The transaction has committed, but a rollback was requested or its response was discarded. */
   ALREADY_COMMITTED,
   /** See {@link TransactionRolledBackException}. */
   ROLLED_BACK,

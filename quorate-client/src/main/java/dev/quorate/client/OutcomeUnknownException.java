@@ -21,6 +21,12 @@ public sealed class OutcomeUnknownException extends QuorateException
     transactionId = NO_TRANSACTION_ID;
   }
 
+  /** For work of several transactions. {@code cause} has the id of one that may have committed. */
+  public OutcomeUnknownException(String reason, OutcomeUnknownException cause) {
+    super(ErrorCode.OUTCOME_UNKNOWN, "The outcome is unknown. " + reason, cause);
+    transactionId = NO_TRANSACTION_ID;
+  }
+
   public OutcomeUnknownException(long transactionId, QuorateException cause) {
     super(
         ErrorCode.OUTCOME_UNKNOWN,

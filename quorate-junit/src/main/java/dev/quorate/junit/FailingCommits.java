@@ -68,7 +68,9 @@ final class FailingCommits {
 
   private static RuntimeException createUnknownOutcome(
       GlobalTransaction transaction, CommitFailure failure, @Nullable Throwable cause) {
-    return failure == CommitFailure.UNKNOWN_COMMIT && cause != null
+    return failure == CommitFailure.UNKNOWN_COMMIT
+            && cause != null
+            && !transaction.hasInvisibleWrites()
         ? new IllegalStateException("The transaction of UNKNOWN_COMMIT did not commit", cause)
         : new OutcomeUnknownException(
             transaction.getId(),

@@ -9,7 +9,6 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.client.TransactionRolledBackException;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -102,7 +101,7 @@ class InitiatorOutcomeTest {
   }
 
   @Test
-  void unknownOutcomeOfInnerTransactionIsReportedAsRollback() {
+  void unknownOutcomeOfInnerTransactionIsReportedWithoutItsId() {
     OutcomeUnknownException inner =
         new OutcomeUnknownException(
             1, new QuorateException(ErrorCode.UNAVAILABLE, "Intended failure"));
@@ -113,7 +112,11 @@ class InitiatorOutcomeTest {
                     () -> {
                       throw inner;
                     }))
-        .isInstanceOf(TransactionRolledBackException.class)
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            failure ->
+                assertThat(failure.getTransactionId())
+                    .isEqualTo(OutcomeUnknownException.NO_TRANSACTION_ID))
         .hasCause(inner);
   }
 

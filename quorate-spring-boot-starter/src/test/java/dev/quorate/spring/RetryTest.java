@@ -3,6 +3,7 @@ package dev.quorate.spring;
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.ClientConfig;
@@ -14,17 +15,20 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import io.github.resilience4j.retry.annotation.Retry;
 import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +54,7 @@ class RetryTest {
 
   private ConfigurableApplicationContext application;
   private DataSource database;
+  private int innerCallCount;
 
   /** Runs an action up to three times. */
   interface RetryingService {
@@ -75,8 +80,16 @@ class RetryTest {
     }
   }
 
+  static class InnerService {
+    @GlobalTransactional(propagation = GlobalTransactional.Propagation.REQUIRES_NEW)
+    public void runAction(Runnable action) {
+      action.run();
+    }
+  }
+
   /** Its client loses the next {@link #LOST_REPLY_COUNT} replies to commit requests. */
   @EnableAutoConfiguration
+  @Import(InnerService.class)
   static class UnreliableClient {
     @Bean
     QuorateClient quorateClient() {
@@ -147,6 +160,7 @@ class RetryTest {
 
   @AfterEach
   void deleteEntries() {
+    innerCallCount = 0;
     new JdbcTemplate(database).update("DELETE FROM entry");
   }
 
@@ -202,6 +216,111 @@ class RetryTest {
                     }));
 
     assertThat(response.getContentAsString()).isEqualTo("receipt");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listServices")
+  void innerCommitWithLostReplyIsNotRepeated(RetryingService service) {
+    assertThatThrownBy(() -> service.runAction(this::insertWithLostReply))
+        .isInstanceOf(OutcomeUnknownException.class);
+
+    assertThat(readSettledEntries(database)).containsExactly("inner");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listServices")
+  void rollbackAfterCaughtUnknownOutcomeIsNotRepeated(RetryingService service) {
+    IntSupplier action =
+        () -> {
+          assertThatThrownBy(this::insertWithLostReply).isInstanceOf(OutcomeUnknownException.class);
+          TransactionContext.getCurrent().markRollbackOnly();
+          return 0;
+        };
+
+    assertThatThrownBy(() -> service.runAction(action)).isInstanceOf(OutcomeUnknownException.class);
+
+    assertThat(readSettledEntries(database)).containsExactly("inner");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listServices")
+  void outerTransactionCommitsAfterCaughtUnknownOutcome(RetryingService service) {
+    service.runAction(
+        () -> {
+          assertThatThrownBy(this::insertWithLostReply).isInstanceOf(OutcomeUnknownException.class);
+          insertEntry(database, "outer");
+          return 0;
+        });
+
+    assertThat(readSettledEntries(database)).containsExactlyInAnyOrder("inner", "outer");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listServices")
+  void innerRollbackWithLostReplyIsRepeated(RetryingService service) {
+    assertOnlyCommittedAttempt(
+        2,
+        service,
+        () ->
+            application
+                .getBean(InnerService.class)
+                .runAction(
+                    () -> {
+                      LOST_REPLY_COUNT.set(1);
+                      TransactionContext.getCurrent().markRollbackOnly();
+                    }));
+  }
+
+  @Test
+  void repeatedCommitOfClientTransactionSendsItsOutputOnce() throws Exception {
+    MockHttpServletResponse response = repeatCommitInRequest(GlobalTransaction::commit);
+
+    assertThat(response.getStatus()).isEqualTo(201);
+    assertThat(response.getHeaders("X-Order")).containsExactly("1");
+    assertThat(response.getContentAsString()).isEqualTo("receipt");
+  }
+
+  @Test
+  void repeatedCommitThatCannotRestoreItsOutputReportsNoSuccess() throws Exception {
+    MockHttpServletResponse response =
+        repeatCommitInRequest(transaction -> transaction.commitAsync().join());
+
+    assertThat(response.getStatus()).isEqualTo(504);
+  }
+
+  private MockHttpServletResponse repeatCommitInRequest(Consumer<GlobalTransaction> repeatedCommit)
+      throws Exception {
+    MockHttpServletResponse response = new MockHttpServletResponse();
+    QuorateClient client = application.getBean(QuorateClient.class);
+    application
+        .getBean("quorateTransactionFilter", FilterRegistrationBean.class)
+        .getFilter()
+        .doFilter(
+            new MockHttpServletRequest(),
+            response,
+            (request, wrapped) -> {
+              try (GlobalTransaction transaction = client.begin(Applications.TIMEOUT)) {
+                ((HttpServletResponse) wrapped).setStatus(201);
+                ((HttpServletResponse) wrapped).addHeader("X-Order", "1");
+                writeReceipt(wrapped);
+                LOST_REPLY_COUNT.set(1);
+                assertThatThrownBy(transaction::commit).isInstanceOf(OutcomeUnknownException.class);
+                repeatedCommit.accept(transaction);
+                repeatedCommit.accept(transaction);
+              }
+            });
+    return response;
+  }
+
+  private int insertWithLostReply() {
+    application
+        .getBean(InnerService.class)
+        .runAction(
+            () -> {
+              insertEntry(database, "inner" + (innerCallCount++ == 0 ? "" : innerCallCount));
+              LOST_REPLY_COUNT.set(1);
+            });
+    return 0;
   }
 
   private static int writeReceipt(ServletResponse response) {

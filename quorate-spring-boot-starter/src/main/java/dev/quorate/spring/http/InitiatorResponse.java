@@ -45,6 +45,9 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private boolean hasDispatchEnded;
 
+  /** A commit that is confirmed after the end of a synchronous request has no output to restore. */
+  private volatile boolean hasRequestEnded;
+
   private final Map<DecisionListeners, OutputSize> sizeBeforeInnerTransaction = new HashMap<>();
 
   /** They follow {@link #body}. Null unless the output waits for a decision. */
@@ -166,6 +169,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   void endRequest(boolean isSuccess) {
     lock.lock();
     try {
+      hasRequestEnded = true;
       headers.endRequest(isSuccess);
       if (deferredOutputs != null) {
         sendOrDiscardOutput(isSuccess);
@@ -308,7 +312,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     try {
       OutputSize size = sizeBeforeInnerTransaction.remove(inner);
       if (!isTransactionCommitted && size != null && deferredOutputs != null) {
-        inner.addOutputRestorer(() -> false);
+        inner.addOutputRestorer(() -> hasRequestEnded);
         setContentLengthLong(-1);
         deferredOutputs
             .subList(Math.min(size.outputCount(), deferredOutputs.size()), deferredOutputs.size())
@@ -339,7 +343,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
       if (deferredOutputs == null || deferredEnd != null) {
         return () -> true; // The response ends without a retry's result.
       } else if (!isInFirstDispatch()) {
-        return () -> false;
+        return () -> hasRequestEnded;
       }
       discardRetainedBody();
       DeferredBody retained = body;
@@ -348,7 +352,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
       body = new DeferredBody();
       return () -> {
         if (!isInFirstDispatch() || !retained.equals(retainedBody) || isCommitted()) {
-          return false;
+          return hasRequestEnded;
         }
         try {
           sendOutput(retained, outputs);

@@ -1,12 +1,8 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.client.OutcomeUnknownException;
-import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.spring.internal.context.UnknownOutcomeCauses;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +24,7 @@ final class UnknownOutcomes {
    */
   static boolean trySendResponse(HttpServletResponse response, Throwable failure)
       throws IOException {
-    if (response.isCommitted() || !isUnknownOutcome(failure)) {
+    if (response.isCommitted() || UnknownOutcomeCauses.findInnermost(failure) == null) {
       return false;
     }
     LOGGER.error("A request gets the status 504, because its outcome is unknown", failure);
@@ -36,18 +32,5 @@ final class UnknownOutcomes {
     response.sendError(
         HttpServletResponse.SC_GATEWAY_TIMEOUT, "The outcome of this request is unknown");
     return true;
-  }
-
-  /** The cause of a rollback can be the unknown outcome of an inner transaction. */
-  private static boolean isUnknownOutcome(Throwable failure) {
-    Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (Throwable cause = failure;
-        cause != null && !(cause instanceof TransactionRolledBackException) && visited.add(cause);
-        cause = cause.getCause()) {
-      if (cause instanceof OutcomeUnknownException) {
-        return true;
-      }
-    }
-    return false;
   }
 }

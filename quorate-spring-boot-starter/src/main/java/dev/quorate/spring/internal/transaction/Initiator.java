@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.aop.ProxyMethodInvocation;
+import org.springframework.dao.ConcurrencyFailureException;
 
 /** Runs a method call in a global transaction that it begins and decides. */
 public final class Initiator {
@@ -68,14 +69,15 @@ public final class Initiator {
 
   /**
    * A retry after an unknown outcome repeats the commit request, and runs the method again only if
-   * that transaction rolled back.
+   * that transaction rolled back. So must each inner transaction whose outcome was unknown.
    */
   @Nullable Object runTransaction(ProxyMethodInvocation call, BeginOptions options)
       throws Throwable {
-    if (call.getUserAttribute(ATTEMPT_ATTRIBUTE) instanceof Attempt previous
-        && previous.status == STATUS_UNKNOWN
-        && previous.repeatCommit()) {
-      return previous.result;
+    if (call.getUserAttribute(ATTEMPT_ATTRIBUTE) instanceof Attempt previous) {
+      if (previous.status == STATUS_UNKNOWN && previous.repeatCommit()) {
+        return previous.result;
+      }
+      previous.innerOutcomes.verifyRollbacks(client);
     }
     Observation observation = observations.createTransactionObservation(call.getMethod());
     Attempt attempt =
@@ -86,12 +88,14 @@ public final class Initiator {
 
   private Attempt runAttempt(
       ProxyMethodInvocation call, BeginOptions options, Observation observation) throws Throwable {
+    List<InnerOutcomes> enclosingOutcomes = InnerOutcomes.listEnclosing();
     Attempt attempt =
         new Attempt(
             requireNonNull(
                 observations
                     .createRequestObservation("begin", KeyValue.NONE_VALUE)
-                    .observe(() -> beginTransaction(options))));
+                    .observe(() -> beginTransaction(options))),
+            enclosingOutcomes);
     TransactionContext context = attempt.transaction.getContext();
     hosts.attachToContext(context);
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
@@ -151,14 +155,18 @@ public final class Initiator {
   /** One execution of the method, and its transaction. */
   private final class Attempt {
     final GlobalTransaction transaction;
+    final InnerOutcomes innerOutcomes;
+    final List<InnerOutcomes> enclosingOutcomes;
     final List<Runnable> failureActions = new ArrayList<>();
     @Nullable Object result;
 
     /** Only the initiator can commit, so the outcome is certain until it asks to. */
     int status = STATUS_ROLLED_BACK;
 
-    Attempt(GlobalTransaction transaction) {
+    Attempt(GlobalTransaction transaction, List<InnerOutcomes> enclosingOutcomes) {
       this.transaction = transaction;
+      this.enclosingOutcomes = enclosingOutcomes;
+      innerOutcomes = InnerOutcomes.attachToInitiator(transaction.getContext());
     }
 
     void runMethod(ProxyMethodInvocation call) throws Throwable {
@@ -171,7 +179,7 @@ public final class Initiator {
             transaction.getContext(),
             getOutcomeName(),
             failure.getClass().getName());
-        throw explainFailure(failure);
+        throw reportInnerOutcomes(explainFailure(failure));
       }
     }
 
@@ -186,6 +194,22 @@ public final class Initiator {
       return refusal == null || refusal.equals(failure) || failure instanceof Error
           ? failure
           : new QuorateException(refusal.getCode(), String.valueOf(refusal.getMessage()), failure);
+    }
+
+    /**
+     * A rollback, a conflict or a refusal would invite a retry, and the caller would take an inner
+     * transaction's id for this one's. The application's own exceptions remain.
+     */
+    private Throwable reportInnerOutcomes(Throwable failure) {
+      OutcomeUnknownException unknown = innerOutcomes.createFailureIfUnknown();
+      if (unknown == null
+          || status != STATUS_ROLLED_BACK
+          || !(failure instanceof QuorateException
+              || failure instanceof ConcurrencyFailureException)) {
+        return failure;
+      }
+      unknown.addSuppressed(failure);
+      return unknown;
     }
 
     Outcome getKnownOutcome() {
@@ -245,31 +269,27 @@ public final class Initiator {
                     call, DecisionListeners.attachToInitiator(transaction.getContext())));
       } catch (Throwable failure) {
         transaction.getContext().markRollbackOnly(failure.getClass().getName());
-        if (failure instanceof OutcomeUnknownException unknown
-            && unknown.getTransactionId() != transaction.getId()) {
-          // The caller would query the other transaction's id, and take its outcome for this one's.
-          throw new TransactionRolledBackException(
-              transaction.getId(),
-              TransactionRolledBackException.Reason.REQUESTED,
-              "the outcome of an inner transaction is unknown",
-              unknown);
-        }
+        innerOutcomes.recordMethodFailure(failure);
         throw failure;
       }
     }
 
     private void commit() {
-      var unused = transaction.getId(); // A refused begin leaves no doubt about the outcome.
+      long id = transaction.getId(); // A refused begin leaves no doubt about the outcome.
       status = STATUS_UNKNOWN;
       try {
         observations
             .createRequestObservation("commit", KeyValue.NONE_VALUE)
             .observe(transaction::commit);
         status = STATUS_COMMITTED;
-      } catch (TransactionRolledBackException rollback) {
-        status = STATUS_ROLLED_BACK;
-        throw rollback;
+      } catch (QuorateException failure) {
+        if (failure instanceof TransactionRolledBackException) {
+          status = STATUS_ROLLED_BACK;
+        }
+        enclosingOutcomes.forEach(outcomes -> outcomes.recordCommitResult(id, failure));
+        throw failure;
       }
+      enclosingOutcomes.forEach(outcomes -> outcomes.recordCommitResult(id, null));
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.quorate.spring.internal.transaction;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
+import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.PendingWork;
@@ -31,12 +34,14 @@ final class ManagedTransaction implements GlobalTransaction {
   private final GlobalTransaction delegate;
   private final RequestAdmission.Permit permit;
   private final DecisionListeners responses;
+  private final List<InnerOutcomes> enclosingOutcomes = InnerOutcomes.listEnclosing();
 
   /** Only {@link #owner} uses it. It is empty once the actions have run. */
   private final List<Runnable> failureActions = new ArrayList<>();
 
   private volatile boolean isCommitRequested;
   private volatile boolean isCommitted;
+  private volatile boolean isOutputLost;
 
   /**
    * @param ownsEntities whether the thread's entities belong to no enclosing transaction
@@ -86,6 +91,9 @@ final class ManagedTransaction implements GlobalTransaction {
       throw failure;
     }
     recordCommitResult(null);
+    if (isOutputLost) {
+      throw createLostOutputFailure();
+    }
   }
 
   /** Sending a deferred response can block, so the result does not complete on the event loop. */
@@ -100,9 +108,10 @@ final class ManagedTransaction implements GlobalTransaction {
                 (ignored, failure) -> {
                   recordCommitResult(failure);
                   var unusedCompletion =
-                      failure == null
+                      (failure == null && !isOutputLost)
                           ? result.complete(null)
-                          : result.completeExceptionally(failure);
+                          : result.completeExceptionally(
+                              failure == null ? createLostOutputFailure() : failure);
                 },
                 WaitThreads.EXECUTOR);
     return result;
@@ -154,15 +163,30 @@ final class ManagedTransaction implements GlobalTransaction {
   private void recordCommitResult(@Nullable Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (failure == null) {
+      boolean wasCommitted = isCommitted;
       isCommitted = true;
       responses.notifyListeners(Outcome.COMMITTED);
+      if (!wasCommitted) {
+        isOutputLost = !responses.tryRestoreOutput();
+      }
     } else {
       responses.notifyListeners(
           cause instanceof TransactionRolledBackException
               ? Outcome.ROLLED_BACK
               : Outcome.UNDECIDED);
     }
+    if (getContext().hasId()) {
+      enclosingOutcomes.forEach(outcomes -> outcomes.recordCommitResult(getId(), cause));
+    }
     permit.releasePermit(failure == null, cause);
+  }
+
+  /** Its cause selects the status 504. Its own type ends a loop that repeats the commit. */
+  private QuorateException createLostOutputFailure() {
+    return new QuorateException(
+        ErrorCode.ALREADY_COMMITTED,
+        "Transaction " + this + " has committed, but its output to the response was discarded",
+        new OutcomeUnknownException("The response cannot report the commit"));
   }
 
   private void recordEnd() {
