@@ -22,6 +22,6 @@ Locking reads and writes already validate as the ticket. Scans and failed debits
 
 **Test.** `QueueTicketTest`. It does not cover the last two forms.
 
-**Cost.** A query of a ticket's key needs one or two more checks. A transaction whose query waits for over 1 s loses its turn on the rows that it had queued for.
+**Cost.** A query of a ticket's key needs one or two more checks. A transaction whose query waits for over 1 s loses its turn on the rows that it had queued for. A model that retested this found that it then fails with 40001 if a queued writer changes a row that it has read with `FOR UPDATE`.
 
 **Open.** A query on another instance still waits for the ticket. The coordinator would have to know that its transaction writes nothing.
