@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.QueryStructure;
@@ -283,10 +284,14 @@ public final class MigrationConnection extends JdbcProxy {
         ddlLog = log;
       }
     }
-    if (statements.stream()
-        .anyMatch(sql -> ISOLATION.matcher(sql).find() && hasVerb(sql, "SET", "BEGIN", "START"))) {
+    if (statements.stream().anyMatch(this::maySetIsolation)) {
       restoreReadCommitted();
     }
+  }
+
+  private boolean maySetIsolation(String sql) {
+    return ISOLATION.matcher(sql).find()
+        && (hasVerb(sql, "SET", "BEGIN", "START") || DiagnosticCalls.mayContain(sql, "set_config"));
   }
 
   /** A branch can commit a large value while a new index waits for its table lock. */

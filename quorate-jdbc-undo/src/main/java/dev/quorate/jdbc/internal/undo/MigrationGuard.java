@@ -474,12 +474,13 @@ public final class MigrationGuard {
     }
     // A view or a partition stands for other tables.
     mayConcernAnyTable |= !table.readDefinition().sources().isEmpty();
+    // A table without global writers can still read or write one that has some.
+    mayConcernAnyTable |=
+        kind == Kind.DATA && (!table.triggerNames().isEmpty() || hasReadingDefault(table));
     if (table.refusalReason() == null) {
       tables.put(table.name(), table);
-      boolean mayCascade = !table.foreignKeys().isEmpty() && hazard != UndoHazard.KEY_CHANGE;
       mayConcernAnyTable |=
-          kind == Kind.DATA
-              && (mayCascade || !table.triggerNames().isEmpty() || hasReadingDefault(table));
+          kind == Kind.DATA && !table.foreignKeys().isEmpty() && hazard != UndoHazard.KEY_CHANGE;
       if (!dialect.hasSingleWriter()
           && !name.schema().equals(dialect.getHomeSchema())
           && dialect

@@ -107,6 +107,7 @@ final class MigrationRaceTest extends EngineTest {
         "CREATE FUNCTION read_quantity() RETURNS int LANGUAGE sql AS '" + QUERY_SQL + "'",
         "CREATE FUNCTION get_zero() RETURNS int LANGUAGE sql AS 'SELECT 0'",
         "CREATE TABLE copy (id INT, quantity INT DEFAULT read_quantity())",
+        "CREATE UNLOGGED TABLE staging (id INT, quantity INT DEFAULT read_quantity())",
         "CREATE TABLE note (id INT, quantity INT DEFAULT get_zero())");
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, UPDATE_SQL);
@@ -114,6 +115,7 @@ final class MigrationRaceTest extends EngineTest {
     for (String sql :
         new String[] {
           "INSERT INTO copy (id) VALUES (1)",
+          "INSERT INTO staging (id) VALUES (1)",
           "EXPLAIN ANALYZE CREATE TABLE second AS " + QUERY_SQL,
           "EXPLAIN (ANALYZE) SELECT quantity INTO second FROM stock"
         }) {
@@ -139,6 +141,13 @@ final class MigrationRaceTest extends EngineTest {
                     chooseSql("SET SESSION CHARACTERISTICS AS", "SET SESSION")
                         + " TRANSACTION "
                         + level),
+            connection ->
+                executeSql(
+                    connection,
+                    chooseSql(
+                        "SELECT set_config('default_transaction_isolation', 'repeatable read', false)",
+                        "SET %s_isolation = 'REPEATABLE-READ'"
+                            .formatted(engine.isMysql() ? "transaction" : "tx"))),
             connection -> executeSql(connection, chooseSql("BEGIN ", "SET TRANSACTION ") + level));
     for (ConnectionAction setting : settings) {
       GlobalTransaction transaction = wrapped.beginTransaction();
