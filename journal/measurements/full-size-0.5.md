@@ -161,7 +161,7 @@ Commit 82029cb1 and unchanged workload files, one run each. All ran on the same 
 | `failover_undecided --audit` | 82029cb1; 248024 | 0.951; 0.99998 | 1.2; 0.2 | Not summarized |
 
 In `mixed_faults`, the slowest service machine fell behind during the cold start, before the first fault, and served little until the 155th second. Its collector's threads ran for most of that time, as in the run that committed 0.655.
-Afterwards the run carried its load through the remaining faults. **So two of the seven runs of 82029cb1 lost a service machine in this way, and none of the four of release 0.4.** The cause is open.
+Afterwards the run carried its load through the remaining faults. **So two of the seven runs of 82029cb1 lost a service machine in this way, and none of the four of release 0.4.** [Later runs](failures-at-full-size-0.5.md) answer the questions 4 to 6, and show the same loop in release 0.4.
 
 ## What stands in the way
 
