@@ -11,3 +11,5 @@
 **Test.** `RetryTest.innerCommitWithLostReplyIsNotRepeated` and `rollbackAfterCaughtUnknownOutcomeIsNotRepeated`.
 
 **Cost.** One outcome query for each such retry. A method that catches an inner unknown outcome and then loses a conflict gets 504 where it used to be retried.
+
+**Elsewhere.** The test support's `UNKNOWN_COMMIT` took an invisible commit for a failed one, and threw `IllegalStateException`. `FailingCommitsTest` shows it.
