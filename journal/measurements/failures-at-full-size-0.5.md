@@ -18,7 +18,7 @@ Each row is one run of 5a5b47f4, unless it names another commit. The seeds are 3
 | `overload` | 79,100 commits/s in the step, and 0.9998 commit after it | p99 | 899; 1,329 | 225, 534 after the step | 46% |
 | `mixed_faults` | 0.983 commit under 13 faults | **0.89 of the transactions that met a failover commit,** for 0.99 | 1,807; 912 | 228, 998 | 35% |
 
-No p99 of 50 or 100 ms can be met on this network, where 13 round trips take about 65 ms. Release 0.4's backlog grew after the outage, and it left 73 units unsold.
+Every p99 of 50 or 100 ms is missed. On this network, 13 round trips alone take about 65 ms. Release 0.4's backlog grew after the outage, and it left 73 units unsold.
 
 - **The backlog fell from the tenth second after the outage** in both runs. The rollbacks above the scripted rate show that about 0.77 and 0.79 of that database's eligible transactions committed meanwhile.
 - **The drain of 205 s** slowed from 30,000 to 6,000 branches per second with 680,000 left, which is that number over 120 s. The repeated deliveries show a change of that database's leader in that second. [A new leader started the target time again](../bugs/coordinator/new-leader-restarts-drain-time.md).
