@@ -5,6 +5,7 @@ The machine's load average was 30 to 210, so only the core's tester judged time 
 
 ## Finds
 
+Of the 58 finds, 39 are fixed, 10 are partly fixed, and 9 are open. Of the 21 regressions among them, 14 are fixed, 1 is partly fixed, and 6 are open. Not every fix was retested with its script.
 "Regression" means that the base passes, so one of these fixes caused the bug. What remains of a find is in the [known issues](../../docs/reference/known-issues.md).
 
 | Find | What happened | Origin | State |
@@ -78,6 +79,7 @@ The machine's load average was 30 to 210, so only the core's tester judged time 
 | The cluster's fixes | 31,622 recorded transactions with 60 faults and 79 moves. 20 restarts beside witness files, 9 steps with duplicate nodes, 12 moves of 100,000 locks under faults, 10 concurrent node commands, a rotation of the authority, and 44 random steps with lost moves |
 | The wrapper's and the SDK's fixes | 2,469 JPA commits across 19 faults, about 10,000 commits across three PostgreSQL crashes, 778 commits through gateways, 48 cases of queries' errors, and 1,200 random programs without a wrong value |
 | The fixes of Spring and migrations | 12,000 random graphs of futures, 84 forms of forward and include on Spring Boot 3.5 and 4, 1,500 actions under open-in-view, and 26 migration scripts under load. `LostResultTest` was read at d377031b, and was as strict as before |
+| The last fixes, at a0286809 | 8,359 recorded transactions with 20 faults and 24 moves, 14,490 queries beside tickets, 918 deadlocks with one victim each, 400,000 keys across splits and merges, 182,574 business keys under 23 faults, 3,484 transactions with failing confirms, and 8,730 events in order |
 
 ## Not settled
 
@@ -88,9 +90,10 @@ The machine's load average was 30 to 210, so only the core's tester judged time 
 - 3e7113e6 changed a program of `FutureProgramTest`, so that its plain future completes during the second wait instead of before it. The former program now rolls back, which is spring/12, and no test records that.
 - Spring: a status or a body that is set after a forward inside a transaction now reaches the client.
 - By reading, `MultiBranchHistory.sharedKeysByTransactionId` is outside the memory budget after a snapshot's load. One run at 512 MiB survived that, but refused begins for 40 s, probably because of core/02.
+- By reading, `releaseExpiringTicket` can cause the failure of last/01 in a local transaction that lasts 20 to 30 s. And an original volume counts as intact even if its snapshot has served since.
 - Unexplained: 3% of one load's lock holders were rollback-only after a local rollback, and one SQLite program got a 40001 without a concurrent writer.
 - Node.js: the check of an update of 1,000 rows took 695 ms after 53deb88c, and 39 ms before, in one run each.
 
 ## Not checked
 
-TypeORM, Sequelize and Knex; the futures of WebClient and gRPC; Jetty, Spring Security and Spring Session; a MySQL failover; queries on replicas; PgBouncer; a database's restore under load; the gateway's TLS names; frames near the limit; a power loss of the witness file's volume; and duplicate nodes of 0.4.
+TypeORM, Sequelize and Knex; the futures of WebClient and gRPC; Jetty, Spring Security and Spring Session; a MySQL failover; queries on replicas; PgBouncer; a database's restore under load; the gateway's TLS names; frames near the limit; a power loss of the witness file's volume; duplicate nodes of 0.4; and tickets on SQLite. No tester ran 5b41227b, and the fix of cluster/02 was only read.
