@@ -18,6 +18,15 @@ bin/quorate simulate --combined --seed N --trace | grep Note  # the commands, cl
 
 With the fixes, seeds 11,001 to 14,000 passed just before e8fc7e19, and seeds 201,001 to 203,000 at b52d08cb. Two further batches reached their time limits on a busy machine, without a failure or a count.
 
+## Open failures
+
+At 3e7113e6, 19,998 of the 20,000 seeds from 49000001 passed, with 544,301 faults. Both failures leave a resource unusable, and neither broke a safety invariant. `SimulationTest` has them as expected failures, and no fix was tried.
+
+| Seed | What the trace shows |
+|---|---|
+| 49005338 | The backup interrupts a move. After the restore and the recovery, the new owner refuses the database as "ahead of the group's log", and `resources move` never finishes. The error advises a rebind, which was not tried |
+| 49018589 | After the repair and a further move, one instance keeps asking a former owner, and finds no leader for that group. The cause is not known |
+
 ## Removed fixes
 
 These runs preceded the last changes of the repair, so the seeds may differ now.

@@ -46,3 +46,7 @@ The other scripts did not run again, although the lock queues, the wrapper and t
 
 input/02 held unchanged at d5dc5eeb, and [its adapted copy](second-reading-of-memory-tests.md) held at 714f5b53.
 [The patch](adapted-scripts-0.5.patch) has all adaptations. Nobody else has read those of cluster/04, cluster/13 and raft/03.
+
+Another model read the adapted cluster/04, cluster/13 and raft/03. All keep their checks of the data. raft/03 also accepts a group without a leader whose voters all recover, which answers no more than a halted one.
+
+`verification/rolling-upgrade` from 56d60d96 to 3e7113e6 passed at 100/s and a load average of about 65: 6,863 of 6,863 checkouts committed, the longest gap was 298 ms, and the databases agreed. Two earlier runs had failed at load averages of 100 to 200.

@@ -388,6 +388,24 @@ class FutureProgramTest {
     assertThat(context.isRollbackOnly()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void pollerCommitsIfAnUnwrappedFutureEndsBetweenTwoWaits() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              CompletableFuture<Boolean> unwrapped = new CompletableFuture<>();
+              CompletableFuture<?> all = allOf(debit.future, unwrapped);
+              debit.finishTask();
+              waitForTimeout(all);
+              Thread.sleep(SAMPLED_TIMEOUT_MILLIS);
+              unwrapped.complete(true);
+              all.join();
+            });
+
+    assertThat(context.isRollbackOnly()).isFalse();
+  }
+
   private static TransactionContext runInTransaction(Program program) throws Exception {
     TransactionContext context = TransactionContext.forTransaction(1, Duration.ofMinutes(2));
     List<Task> tasks = new ArrayList<>();

@@ -101,6 +101,27 @@ final class MigrationRaceTest extends EngineTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anonymousBlockWaitsForTheWritersOfAnotherResource() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has DO blocks");
+    try (WrappedDatabase other = new WrappedDatabase(engine)) {
+      other.getDatabase().execute("CREATE TABLE price (id INT PRIMARY KEY)");
+      String copySql =
+          "DO $$ BEGIN INSERT INTO stock SELECT id, 0, 0 FROM %s.price; END $$"
+              .formatted(other.getDatabase().getName());
+      GlobalTransaction writer = other.beginTransaction();
+      other.execute(writer, "INSERT INTO price VALUES (9)");
+
+      try {
+        assertThatThrownBy(() -> runGuarded(copySql, () -> {}))
+            .hasMessageContaining("could invalidate the undo");
+      } finally {
+        other.rollBack(writer);
+      }
+    }
+  }
+
+  @Test
   void indirectCopyWaitsForWriters() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has these forms");
     database.execute(
