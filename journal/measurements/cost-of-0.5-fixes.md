@@ -29,3 +29,14 @@ Prepared mode, page reads and the SQLite peak were not measured. [sqlite-stateme
 The fixes add no log record, message or wait to an uncontended checkout: `CheckoutCostTest` pins the same counts at 56d60d96 and 156da38d.
 In a profile of three nodes at 10,000/s with `memory` participants, their new methods had 112 of 20,177 samples, or 0.6%: the time of a commit in the outcome history 32, the admission under a backlog 46,
 the history of multi-branch writers 30, and pauses of writers 4. That is below the noise of any run, so nothing was taken back.
+
+## A reservable row after the testers' fixes
+
+A reservation's undo record now has its column's identity. `hot_row.toml --participants postgresql --reservable` ran in three alternating pairs on 32 quiet cores, over loopback with fsync. Every run committed 4,819 per second and passed.
+
+| Commit | p50 (ms) | p99 (ms) | CPU per transaction (µs) |
+|---|---|---|---|
+| 5a5b47f4 | 14.9, 13.0, 13.0 | 50, 40, 41 | 1,643, 1,630, 1,550 |
+| f309d918 | 14.5, 13.9, 14.0 | 48, 43, 46 | 1,588, 1,571, 1,582 |
+
+The ranges overlap, so no cost shows at this rate. The Spring checkout and prepared mode were not timed after these fixes.

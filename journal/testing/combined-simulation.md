@@ -20,7 +20,7 @@ With the fixes, seeds 11,001 to 14,000 passed just before e8fc7e19, and seeds 20
 
 ## Open failures
 
-At 3e7113e6, 19,998 of the 20,000 seeds from 49000001 passed, with 544,301 faults. Both failures leave a resource unusable, and neither broke a safety invariant. `SimulationTest` has them as expected failures, and no fix was tried.
+At 3e7113e6, all 20,000 default seeds from 49100001 passed. Of the 20,000 combined seeds from 49000001, 19,998 passed, with 544,301 faults. Both failures leave a resource unusable, and neither broke a safety invariant. `SimulationTest` has them as expected failures, and no fix was tried.
 
 | Seed | What the trace shows |
 |---|---|

@@ -50,3 +50,6 @@ input/02 held unchanged at d5dc5eeb, and [its adapted copy](second-reading-of-me
 Another model read the adapted cluster/04, cluster/13 and raft/03. All keep their checks of the data. raft/03 also accepts a group without a leader whose voters all recover, which answers no more than a halted one.
 
 `verification/rolling-upgrade` from 56d60d96 to 3e7113e6 passed at 100/s and a load average of about 65: 6,863 of 6,863 checkouts committed, the longest gap was 298 ms, and the databases agreed. Two earlier runs had failed at load averages of 100 to 200.
+
+At f309d918 and a load average of 23 to 45, counters/known-K26 held. **limits/known-K25 failed again.** Its backlog fell from 64,874 to 6,700 in 30 s, and then stayed between 5,240 and 18,234, against a bound of 2,000.
+Meanwhile about 5,000 branches arrived per second, and the oldest command was at most 2 s old. So that backlog is bounded, but the script's bound is not met.
