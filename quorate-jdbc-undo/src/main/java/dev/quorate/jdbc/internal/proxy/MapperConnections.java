@@ -6,7 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Applies {@link CachedReads} to an application's connection, unless that is unwrapped. */
+/** The operations of a mapper, such as Hibernate, on its connection, unless that is unwrapped. */
 public final class MapperConnections {
   private MapperConnections() {}
 
@@ -26,6 +26,13 @@ public final class MapperConnections {
     if (logical != null) {
       CachedReads.addFailureActions(logical.getParticipant(), logical.getHolder(), failureActions);
     }
+  }
+
+  /** Returns whether {@code sql} is a local write that needs no scope. It does not run it. */
+  public static boolean writesOnlyExcludedTables(Connection connection, String sql)
+      throws SQLException {
+    LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
+    return logical != null && StatementAdmission.writesOnlyExcludedTables(logical, sql);
   }
 
   public static void validateOmittedWrite(Connection connection) throws SQLException {

@@ -254,11 +254,38 @@ final class StatementAdmission {
         control);
   }
 
+  /** Returns whether {@code sql} is a write that {@link #admitLocalStatement} permits anywhere. */
+  static boolean writesOnlyExcludedTables(LogicalConnection connection, String sql)
+      throws SQLException {
+    Participant participant = connection.getParticipant();
+    SessionHolder holder = connection.getHolder();
+    if (holder.needsNamespace()) {
+      resolveNamespace(connection, null, sql);
+    }
+    String namespace = holder.getNamespace();
+    try {
+      Plan plan =
+          participant
+              .planner()
+              .planStatement(holder, participant.catalog().getSchema(), namespace, sql)
+              .plan();
+      return plan instanceof Plan.Write write
+          ? hasOnlyLocalTables(write)
+              && !participant.readAnalyzer().planReads(holder, namespace, sql).callsWritingRoutine()
+          : plan instanceof Plan.Uncaptured uncaptured && uncaptured.isExcluded();
+    } catch (SQLFeatureNotSupportedException refusal) {
+      return false;
+    }
+  }
+
+  /** An exclusion needs no scope even before all instances agree on it, as in a rolling upgrade. */
+  private static boolean hasOnlyLocalTables(Plan.Write write) {
+    return write.listTables().stream()
+        .allMatch(table -> table.getPolicy().agreement().isLocalOnly(table.getName()));
+  }
+
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {
-    // An exclusion needs no scope even before all instances agree on it, as in a rolling upgrade.
-    if (plan instanceof Plan.Write write
-        && !write.listTables().stream()
-            .allMatch(table -> table.getPolicy().agreement().isLocalOnly(table.getName()))) {
+    if (plan instanceof Plan.Write write && !hasOnlyLocalTables(write)) {
       WriteScopes.checkLocalWrite(isStrict, () -> "table " + write.getTable());
     } else if (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()) {
       WriteScopes.checkLocalWrite(

@@ -1,7 +1,9 @@
 package dev.quorate.spring.internal.jdbc;
 
+import dev.quorate.jdbc.internal.proxy.MapperConnections;
 import dev.quorate.spring.internal.context.BufferedWrites;
 import java.lang.reflect.Proxy;
+import java.sql.SQLException;
 import org.apache.ibatis.executor.BatchExecutor;
 import org.apache.ibatis.executor.CachingExecutor;
 import org.apache.ibatis.executor.Executor;
@@ -17,6 +19,7 @@ import org.apache.ibatis.session.SqlSessionFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Applies {@link BufferedWrites} to the writes of MyBatis's {@link BatchExecutor}. */
@@ -47,8 +50,22 @@ public final class MyBatisPostProcessor implements BeanPostProcessor {
 
     @Override
     public Object intercept(Invocation invocation) throws Throwable {
-      BufferedWrites.verifyScope(TransactionSynchronizationManager.isActualTransactionActive());
+      try {
+        BufferedWrites.verifyScope(TransactionSynchronizationManager.isActualTransactionActive());
+      } catch (IllegalTransactionStateException refusal) {
+        if (!writesOnlyExcludedTables(invocation)) {
+          throw refusal;
+        }
+      }
       return invocation.proceed();
+    }
+
+    /** No global transaction can write such a table, so the callback cannot have lost one. */
+    private static boolean writesOnlyExcludedTables(Invocation update) throws SQLException {
+      MappedStatement statement = (MappedStatement) update.getArgs()[0];
+      return MapperConnections.writesOnlyExcludedTables(
+          ((Executor) update.getTarget()).getTransaction().getConnection(),
+          statement.getBoundSql(update.getArgs()[1]).getSql());
     }
   }
 
