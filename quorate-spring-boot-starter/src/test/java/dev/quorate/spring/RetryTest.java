@@ -50,7 +50,7 @@ import org.springframework.transaction.annotation.Transactional;
 /** Each attempt of a retried method is a global transaction of its own. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RetryTest {
-  private static final AtomicInteger LOST_REPLY_COUNT = new AtomicInteger();
+  static final AtomicInteger LOST_REPLY_COUNT = new AtomicInteger();
 
   private ConfigurableApplicationContext application;
   private DataSource database;

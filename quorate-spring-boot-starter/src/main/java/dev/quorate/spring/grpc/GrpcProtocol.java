@@ -1,6 +1,7 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.net.HttpURLConnection;
@@ -15,6 +16,9 @@ final class GrpcProtocol {
 
   static final Metadata.Key<String> RECEIPT_KEY =
       Metadata.Key.of(TransactionContext.RECEIPT_HEADER, Metadata.ASCII_STRING_MARSHALLER);
+
+  static final Metadata.Key<String> UNKNOWN_OUTCOMES_KEY =
+      Metadata.Key.of(InnerOutcomes.HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
   /** A trailer with the number of request messages that the handler got before its status. */
   static final Metadata.Key<String> MESSAGE_COUNT_KEY =

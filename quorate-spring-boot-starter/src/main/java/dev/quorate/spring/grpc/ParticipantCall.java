@@ -70,9 +70,13 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
       incoming.prepareResponse(
           convertHandlerStatus(
               Status.fromThrowable(failure), HttpURLConnection.HTTP_INTERNAL_ERROR));
-      if (incoming.hasAbortFailed() || incoming.findHeaderRefusal() != null) {
+      Metadata trailers = new Metadata();
+      if (tryAddUnknownOutcomes(trailers)) {
+        // The status for a thrown exception has no trailers. UNAVAILABLE would permit a retry.
+        delegate().close(Status.UNKNOWN.withCause(failure), trailers);
+      } else if (incoming.hasAbortFailed() || incoming.findHeaderRefusal() != null) {
         // An exception handler would choose the status, and omit the rollback-only trailer.
-        delegate().close(replaceIfRefused(Status.UNAVAILABLE.withCause(failure)), new Metadata());
+        delegate().close(replaceIfRefused(Status.UNAVAILABLE.withCause(failure)), trailers);
       }
       throw failure;
     } finally {
@@ -95,7 +99,17 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
       trailers.put(GrpcProtocol.RECEIPT_KEY, receipt);
       trailers.put(GrpcProtocol.MESSAGE_COUNT_KEY, messageCount.toString());
     }
+    var unused = tryAddUnknownOutcomes(trailers);
     return replaceIfRefused(status);
+  }
+
+  /** Returns false if no inner transaction of the handler has an unknown outcome. */
+  private boolean tryAddUnknownOutcomes(Metadata trailers) {
+    String ids = incoming.formatUnknownOutcomes();
+    if (ids != null) {
+      trailers.put(GrpcProtocol.UNKNOWN_OUTCOMES_KEY, ids);
+    }
+    return ids != null;
   }
 
   private Status replaceIfRefused(Status status) {

@@ -3,6 +3,7 @@ package dev.quorate.spring.grpc;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.BlockerProbe;
 import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
@@ -186,6 +187,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
           .ifPresent(
               reason -> context.markRollbackOnly("a call to a participant failed with " + reason));
       messageCounts.recordTrailers(trailers);
+      InnerOutcomes.recordHeader(context, trailers.get(GrpcProtocol.UNKNOWN_OUTCOMES_KEY));
       PendingWork callbacks = PendingWork.beginWork(context);
       call.recordResponse(
           GrpcProtocol.convertToHttpStatus(status),

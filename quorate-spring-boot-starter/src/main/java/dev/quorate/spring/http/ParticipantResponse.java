@@ -3,6 +3,7 @@ package dev.quorate.spring.http;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.RemoteCall;
@@ -184,6 +185,10 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
       setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
     }
     setHeader(TransactionContext.RECEIPT_HEADER, call.createReceipt());
+    String unknownOutcomes = call.formatUnknownOutcomes();
+    if (unknownOutcomes != null) {
+      setHeader(InnerOutcomes.HEADER, unknownOutcomes);
+    }
     isDeferring = false;
   }
 

@@ -7,12 +7,14 @@ import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.context.WaitThreads;
 import java.net.HttpURLConnection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ public final class IncomingCall {
   private final QuorateClient client;
   private final TransactionContext context;
   private final CallReceipts receipts;
+  private final InnerOutcomes innerOutcomes;
   private volatile boolean isJoined;
   private volatile boolean hasPrincipal;
   private volatile boolean isAbortRequested;
@@ -43,6 +46,7 @@ public final class IncomingCall {
     context.setReadValidationDeferred(true);
     TransactionOutcome.attachToParticipant(client, context);
     receipts = CallReceipts.forContext(context);
+    innerOutcomes = InnerOutcomes.attachToContext(context, List.of());
   }
 
   public TransactionContext getContext() {
@@ -56,6 +60,11 @@ public final class IncomingCall {
   /** Follows {@link #prepareResponse}. */
   public String createReceipt() {
     return context.createReceipt();
+  }
+
+  /** Returns the value of {@link InnerOutcomes#HEADER}, or null if the response needs none. */
+  public @Nullable String formatUnknownOutcomes() {
+    return innerOutcomes.formatHeader();
   }
 
   /** Binds the transaction, once the server's authentication has admitted the request. */

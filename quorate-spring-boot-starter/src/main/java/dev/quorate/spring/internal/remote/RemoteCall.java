@@ -4,6 +4,7 @@ import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import dev.quorate.spring.internal.context.ObservedFuture;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.net.HttpURLConnection;
@@ -152,6 +153,7 @@ public final class RemoteCall implements AutoCloseable {
 
   /** {@code headers} returns the first value of a response header, or null. */
   public void recordHttpResponse(int httpStatus, Function<String, @Nullable String> headers) {
+    InnerOutcomes.recordHeader(context, headers.apply(InnerOutcomes.HEADER));
     recordResponse(
         httpStatus,
         headers.apply(TransactionContext.ROLLBACK_ONLY_HEADER) != null,
@@ -163,6 +165,7 @@ public final class RemoteCall implements AutoCloseable {
    * exception, {@link #close} records this response.
    */
   public void observeHttpResponse(int httpStatus, Function<String, @Nullable String> headers) {
+    InnerOutcomes.recordHeader(context, headers.apply(InnerOutcomes.HEADER));
     clientErrorRecorder =
         httpStatus < MIN_CLIENT_ERROR_STATUS || isServerError(httpStatus)
             ? null

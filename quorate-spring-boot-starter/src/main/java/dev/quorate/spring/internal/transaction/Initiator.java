@@ -17,6 +17,7 @@ import dev.quorate.client.internal.participant.DeferredId;
 import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.DecisionListeners;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
@@ -166,7 +167,7 @@ public final class Initiator {
     Attempt(GlobalTransaction transaction, List<InnerOutcomes> enclosingOutcomes) {
       this.transaction = transaction;
       this.enclosingOutcomes = enclosingOutcomes;
-      innerOutcomes = InnerOutcomes.attachToInitiator(transaction.getContext());
+      innerOutcomes = InnerOutcomes.attachToContext(transaction.getContext(), enclosingOutcomes);
     }
 
     void runMethod(ProxyMethodInvocation call) throws Throwable {

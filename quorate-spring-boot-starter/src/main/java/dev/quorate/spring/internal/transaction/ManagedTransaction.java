@@ -10,6 +10,7 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.admission.RequestAdmission;
 import dev.quorate.spring.internal.context.DecisionListeners;
+import dev.quorate.spring.internal.context.InnerOutcomes;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.context.WaitThreads;
 import dev.quorate.spring.internal.local.PersistenceContexts;
@@ -51,6 +52,7 @@ final class ManagedTransaction implements GlobalTransaction {
     this.delegate = delegate;
     this.permit = permit;
     responses = DecisionListeners.attachToInitiator(getContext());
+    InnerOutcomes.attachToContext(getContext(), enclosingOutcomes);
     if (ownsEntities) {
       failureActions.add(PersistenceContexts::clearEntityManagers);
       try {
