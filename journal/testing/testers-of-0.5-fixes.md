@@ -65,7 +65,7 @@ Of the 58 finds, 39 are fixed, 10 are partly fixed, and 9 are open. Of the 21 re
 | spring/08 | A migration kept an undone value through a default, `set_config` or a `DO` block | Base | [Partly fixed](../bugs/migrations/copy-through-unlogged-default.md): not for a `DO` block or a procedure |
 | spring/09 | A migration's `LOCK TABLE` waits for a long writer | Regression | Open; it is the cost of operator/02's fix |
 | spring/10 | An unsplit changeset fails if it sets the isolation level | Regression | Open |
-| spring/11 | A callback's MyBatis batch is refused for an excluded table | Regression | Open |
+| spring/11 | A callback's MyBatis batch is refused for an excluded table | Regression | [Fixed](../bugs/spring/callback-batch-of-excluded-table.md) later |
 | spring/12 | A loop of timed waits with pauses rolls back | Regression | Open |
 | last/01 | A local transaction whose query waits over 1 s loses a locked row, and fails with 40001 | Regression | [Open](../bugs/reads/query-waits-for-own-ticket.md) |
 

@@ -6,7 +6,7 @@
 
 **Fix.** `InnerOutcomes` records each unknown outcome in the enclosing methods' transactions, also if the application catches it. Their rollback, conflict or refusal becomes an `OutcomeUnknownException`. It has no id, so that [no caller takes the inner outcome for the outer one](spring-13-inner-unoutcome-reported-as-outer.md). A retry annotation that repeats any exception runs the method again only after the cluster has confirmed the inner rollback.
 
-**Not changed.** An inner commit that returned normally does not alter the outer rollback's exception: an audit record beside a retried checkout is ordinary use. The initiator also does not learn of an inner transaction in a called service.
+**Not changed.** An inner commit that returned normally does not alter the outer rollback's exception: an audit record beside a retried checkout is ordinary use. An inner transaction in a called service has [its own entry](callee-unknown-outcome-is-repeated.md).
 
 **Test.** `RetryTest.innerCommitWithLostReplyIsNotRepeated` and `rollbackAfterCaughtUnknownOutcomeIsNotRepeated`.
 
