@@ -11,8 +11,8 @@ The same mistake had five more forms:
 | Form | Fix |
 |---|---|
 | A query on another connection of the thread, also a global one, waited for the ticket | `QueueTickets` has the keys of all tickets of the instance. An undecided query validates those keys as their ticket, and waits only for the others |
-| A query waited for a writer that waited for the ticket. Deadlock detection does not see a local query | A query that has waited 1 s releases its transaction's ticket. The replay queues again |
-| A write after the ticket's timeout, 30 s by default, was refused | A ticket is released in the last third of its timeout |
+| A query waited for a writer that waited for the ticket. Deadlock detection does not see a local query | After 1 s, the query waits as a member of its ticket, which deadlock detection sees. If the transaction has only written, without results, it releases the ticket instead, and its replay queues again |
+| A write after the ticket's timeout, 30 s by default, was refused | A request that is refused in the last third of that timeout is repeated without the ticket |
 | A pause of writers waited for the caller's ticket (from the code) | The pause names the ticket |
 | Beside a suspended transaction, a write polled for an earlier query of a ticket's key (from the code) | That check also runs as the ticket |
 
@@ -20,8 +20,12 @@ Locking reads and writes already validate as the ticket. Scans and failed debits
 
 **Rejected.** Releasing the ticket after its statement would be simpler. But a later conflict's replay would then take its rows in another order, and a hot row that it had read with `FOR UPDATE` would have changed.
 
-**Test.** `QueueTicketTest`. It does not cover the last two forms.
+**A regression of the first fix.** It released every ticket after 1 s of a query's wait. A model that retested it found that the transaction then failed with 40001 if a queued writer changed a row that it had read with `FOR UPDATE`.
+By reading, it also released every ticket in the last third of its timeout, with the same effect.
 
-**Cost.** A query of a ticket's key needs one or two more checks. A transaction whose query waits for over 1 s loses its turn on the rows that it had queued for. A model that retested this found that it then fails with 40001 if a queued writer changes a row that it has read with `FOR UPDATE`.
+**Test.** `QueueTicketTest`. It does not cover the last two forms, or a ticket that is kept in the last third of its timeout.
+
+**Cost.** A query of a ticket's key needs one or two more checks. In a real deadlock with a ticket that is kept, the victim can be the global writer.
+A transaction still loses its turn after 1 s if it has only written, or if its thread has suspended a global transaction.
 
 **Open.** A query on another instance still waits for the ticket. The coordinator would have to know that its transaction writes nothing.

@@ -5,6 +5,7 @@ import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.CheckResult;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
@@ -56,12 +57,16 @@ final class LocalWriterLocks implements GlobalLocks {
   @Override
   public AcquireResult confirmLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion) {
-    releaseExpiringTicket();
     if (ticket != null) {
-      // Asking again for granted keys proves that the ticket's transaction has not timed out.
-      return recordMargins(
-          missing, acquireLocks(ticket, missing, reads, declarationsVersion, Duration.ZERO));
-    } else if (!missing.getEscrowEntries().isEmpty()
+      try {
+        // Asking again for granted keys proves that the ticket's transaction has not timed out.
+        return recordMargins(
+            missing, acquireLocks(ticket, missing, reads, declarationsVersion, Duration.ZERO));
+      } catch (QuorateException refusal) {
+        releaseExpiringTicket(refusal);
+      }
+    }
+    if (!missing.getEscrowEntries().isEmpty()
         && missing.getWriteKeys().size() + missing.getReservationKeys().size()
             <= Limits.MAX_KEY_COUNT / 2) {
       return confirmIncrements(missing, reads);
@@ -108,7 +113,21 @@ final class LocalWriterLocks implements GlobalLocks {
   @Override
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
-    releaseExpiringTicket();
+    long startNanos = System.nanoTime();
+    try {
+      return awaitAsTicket(missing, reads, declarationsVersion, timeout);
+    } catch (QuorateException refusal) {
+      Duration remainingTime = timeout.minusNanos(System.nanoTime() - startNanos);
+      if (remainingTime.toMillis() <= 0) {
+        throw refusal;
+      }
+      releaseExpiringTicket(refusal);
+      return awaitAsTicket(missing, reads, declarationsVersion, remainingTime);
+    }
+  }
+
+  private AcquireResult awaitAsTicket(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
     if (ticket == null && !hasLockConflict) {
       return new AcquireResult(
           false, participant.resource().check(List.of(), reads, timeout).readStatuses());
@@ -152,13 +171,17 @@ final class LocalWriterLocks implements GlobalLocks {
         Math.min(3 * participant.lockWaitTimeout().toMillis(), Limits.MAX_TIMEOUT_MS));
   }
 
-  /** A local transaction has no timeout, so it continues without a ticket that could expire. */
-  private void releaseExpiringTicket() {
+  /**
+   * Throws {@code refusal} unless the ticket's timeout may have caused it. A local transaction has
+   * no timeout, so it then continues without that ticket.
+   */
+  private void releaseExpiringTicket(QuorateException refusal) {
     TransactionContext context = findTicket();
-    if (context != null
-        && context.getRemainingTime().compareTo(computeTicketTimeout().dividedBy(3)) < 0) {
-      releaseTicket();
+    if (context == null
+        || context.getRemainingTime().compareTo(computeTicketTimeout().dividedBy(3)) >= 0) {
+      throw refusal;
     }
+    releaseTicket();
   }
 
   @Override

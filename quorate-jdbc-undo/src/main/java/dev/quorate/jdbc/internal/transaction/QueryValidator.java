@@ -181,7 +181,6 @@ public final class QueryValidator {
     private final long deadlineNanos;
     private @Nullable CompletableFuture<CheckResult> pendingCheck;
     private boolean hasUnansweredCheck;
-    private boolean hasClaimedServer;
 
     Validation(
         SessionHolder holder, RecordedRead read, Collection<ReadKey> keys, Duration maxWait) {
@@ -282,14 +281,6 @@ public final class QueryValidator {
       } catch (ExecutionException failure) {
         if (!(failure.getCause() instanceof QuorateException refusal)) {
           throw new IllegalStateException("The client failed unexpectedly", failure);
-        } else if (refusal.getCode() == ErrorCode.WRONG_DATABASE
-            && !hasClaimedServer
-            && getRouting() == Routing.PRIMARY
-            && holder.tryClaimServer()) {
-          // Another instance has claimed a restarted server first.
-          hasClaimedServer = true;
-          pendingCheck = null;
-          return awaitCoordinator(timeoutNanos);
         } else if (!CoordinatorMonitor.isUnanswered(refusal)) {
           throw CoordinatorErrors.translateRefusal(refusal);
         }

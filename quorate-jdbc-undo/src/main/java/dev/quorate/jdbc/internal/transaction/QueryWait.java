@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
@@ -8,6 +9,7 @@ import dev.quorate.jdbc.internal.core.CoordinatorErrors;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
@@ -253,9 +255,75 @@ public final class QueryWait {
       } catch (SQLTransactionRollbackException unanswered) {
         // A failover can outlast MAX_HOLD_TIME. The longer wait repeats any other failure.
       }
+      ReadStatus ticketStatus = needsTicket() ? tryAwaitAsTicket(read, keys, locks) : null;
+      if (ticketStatus != null) {
+        return ticketStatus;
+      }
       locks.releaseTicket();
     }
     long endNanos = Math.min(maxWait.toNanos(), getRemainingNanos()) + System.nanoTime();
+    try {
+      return validateBatches(read, keys, endNanos);
+    } catch (SQLException failure) {
+      if (!(failure.getCause() instanceof QuorateException refusal)
+          || refusal.getCode() != ErrorCode.WRONG_DATABASE
+          || participant.queryValidator().getRouting() != Routing.PRIMARY) {
+        throw failure;
+      }
+    }
+    // Another instance has claimed a restarted server first.
+    if (holder.tryClaimServer()) {
+      return validateBatches(read, keys, endNanos);
+    }
+    try {
+      participant.guard().verifySession(holder.getSession());
+    } finally {
+      holder.releaseSession();
+    }
+    return ReadStatus.STALE; // The released connection may have reached a former primary.
+  }
+
+  /** Returns whether the replay would probably fail after another writer of the ticket's rows. */
+  private boolean needsTicket() {
+    return !transaction.getLog().hasOnlySteps(Step::hasRepeatableResult);
+  }
+
+  /**
+   * Waits until the timeout as a member of the ticket's transaction, which deadlock detection sees.
+   * Returns null if the wait must continue without the ticket.
+   */
+  private @Nullable ReadStatus tryAwaitAsTicket(
+      RecordedRead read, Set<ReadKey> keys, GlobalLocks locks) throws SQLException {
+    TransactionContext ticket = locks.findTicket();
+    if (ticket == null
+        || ticket.isRollbackOnly()
+        || contextValidator != null
+        || keys.size() > MAX_CHECK_KEY_COUNT
+        || !TransactionContext.listSuspended().isEmpty()
+        || !participant.queryValidator().expectsCoordinatorAnswer()
+        || isExpired()) {
+      return null;
+    }
+    try {
+      List<ReadKey> remainingKeys =
+          participant
+              .queueTickets()
+              .removeValidKeys(participant.resource(), read, List.copyOf(keys));
+      ReadStatus status =
+          new ContextQueryValidator(participant, ticket, /* branch= */ null)
+              .validateQuery(
+                  read,
+                  remainingKeys,
+                  Duration.ofNanos(Math.max(0, getRemainingNanos())).plusMillis(1),
+                  /* isLastWait= */ true);
+      return status == ReadStatus.UNDECIDED ? null : status;
+    } catch (SQLTransactionRollbackException refusal) {
+      return null; // The ticket has expired, or is the victim of a deadlock.
+    }
+  }
+
+  private ReadStatus validateBatches(RecordedRead read, Set<ReadKey> keys, long endNanos)
+      throws SQLException {
     List<ReadKey> keyList = List.copyOf(keys);
     ReadStatus status = ReadStatus.VALID;
     for (int start = 0;

@@ -7,6 +7,7 @@ import static dev.quorate.jdbc.servers.AccountService.readBalance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.util.DriverDataSource;
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.AccountService;
 import dev.quorate.jdbc.servers.Interceptors;
@@ -30,7 +31,7 @@ final class RestartedServerTest {
 
   /** The second instance's phase two fails its first claim, and repeats it a second later. */
   @ParameterizedTest
-  @ValueSource(strings = {"global_write", "local_write", "query"})
+  @ValueSource(strings = {"global_write", "local_write", "query", "global_query"})
   void instanceThatHasNotClaimedTheServerIsServed(String operation) throws Exception {
     try (DatabaseServer server = DatabaseServer.start(DatabaseProduct.POSTGRESQL)) {
       String url = server.getJdbcUrl("postgres");
@@ -48,11 +49,18 @@ final class RestartedServerTest {
           switch (operation) {
             case "global_write" -> second.debitAccount().commit();
             case "local_write" -> executeSql(connection, DEBIT_SQL);
+            case "global_query" -> {
+              try (GlobalTransaction transaction = second.client.begin(TestCluster.TIMEOUT)) {
+                var unused = transaction.getId(); // Completes a deferred begin.
+                assertThat(queryString(connection, QUERY_SQL)).isEqualTo("90");
+                transaction.commit();
+              }
+            }
             default -> assertThat(queryString(connection, QUERY_SQL)).isEqualTo("90");
           }
         }
 
-        assertThat(readBalance(url)).isEqualTo(operation.equals("query") ? 90 : 80);
+        assertThat(readBalance(url)).isEqualTo(operation.endsWith("query") ? 90 : 80);
       }
     }
   }

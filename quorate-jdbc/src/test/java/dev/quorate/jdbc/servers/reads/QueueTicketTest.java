@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.internal.product.Queries.queryStrings;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
@@ -100,6 +101,46 @@ final class QueueTicketTest extends UndecidedWriteTest {
   }
 
   @Test
+  void waitingQueryKeepsTheTicketOfALockingRead() throws SQLException {
+    assumeTrue(engine != Engine.SQLITE);
+    GlobalTransaction writer = beginWriter(INCREMENT + 2);
+    CompletableFuture<Void> holder = startLockingReader();
+    CompletableFuture<Void> queuedWriter =
+        startReader(Scope.GLOBAL, connection -> executeUpdate(connection, INCREMENT + 1));
+
+    // The query's first wait has a timeout of 1 s.
+    createWait()
+        .during(Duration.ofMillis(1_500))
+        .failFast(queuedWriter::isDone)
+        .until(() -> !holder.isDone());
+    writer.commit();
+
+    holder.join();
+    queuedWriter.join();
+    assertThat(readQuantities()).containsExactly("13", "21", "30");
+  }
+
+  @Test
+  void deadlockWithTheTicketOfALockingReadHasOneVictim() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL);
+    GlobalTransaction writer = beginWriter(INCREMENT + 2);
+    CompletableFuture<Void> holder = startLockingReader();
+
+    Throwable writerFailure = catchThrowable(() -> wrapped.execute(writer, INCREMENT + 1));
+
+    if (writerFailure == null) {
+      writer.commit();
+      assertThat(catchSqlFailure(holder::join).getMessage()).contains("another result");
+      assertThat(readQuantities()).containsExactly("12", "21", "30");
+    } else {
+      assertThat(writerFailure).hasMessageContaining("deadlock");
+      writer.rollback();
+      holder.join();
+      assertThat(readQuantities()).containsExactly("12", "20", "30");
+    }
+  }
+
+  @Test
   void transactionOutlastsItsTicket() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL);
     wrapped.close();
@@ -119,6 +160,29 @@ final class QueueTicketTest extends UndecidedWriteTest {
         .join();
 
     assertThat(readQuantities()).containsExactly("12", "21", "30");
+  }
+
+  /** Returns once a local transaction has waited to lock row 1, and its query waits for row 2. */
+  private CompletableFuture<Void> startLockingReader() throws SQLException {
+    GlobalTransaction writer = beginWriter(INCREMENT + 1);
+    CompletableFuture<Void> ticketGrant = new CompletableFuture<>();
+    CompletableFuture<Void> holder =
+        startWaiter(
+            Scope.LOCAL,
+            inTransaction(
+                connection -> {
+                  assertThat(queryString(connection, QUERY + "1 FOR UPDATE")).isEqualTo("11");
+                  ticketGrant.complete(null);
+                  assertThat(queryString(connection, QUERY + 2)).isNotNull();
+                  executeUpdate(connection, INCREMENT + 1);
+                }));
+    writer.commit();
+    createWait()
+        .until(
+            () ->
+                holder.isDone()
+                    || (ticketGrant.isDone() && wrapped.readStatus().waiterCount() > 0));
+    return holder;
   }
 
   /** Like {@link #startTicketHolder}, and returns once {@code query} waits at the coordinator. */
