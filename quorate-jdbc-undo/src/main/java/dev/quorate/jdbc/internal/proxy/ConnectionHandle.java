@@ -65,6 +65,11 @@ public final class ConnectionHandle extends JdbcWrapper
   }
 
   @Override
+  void prepareExposure(Object driverObject) throws SQLException {
+    CopyInterceptor.interceptCopies(connection, driverObject);
+  }
+
+  @Override
   public Statement createStatement() throws SQLException {
     connection.checkOpen();
     return new LogicalStatement(connection, this, StatementOptions.DEFAULTS);

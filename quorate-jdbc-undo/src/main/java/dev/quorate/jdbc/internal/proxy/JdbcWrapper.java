@@ -18,6 +18,9 @@ public abstract class JdbcWrapper implements Wrapper {
   /** Precedes each request of the application for the object of {@link #findDelegate}. */
   void recordUnwrapping() {}
 
+  /** Precedes the return of {@code driverObject} to the application. */
+  void prepareExposure(Object driverObject) throws SQLException {}
+
   /** Returns the connection whose large objects this object can return. */
   @Nullable LogicalConnection findConnection() {
     return null;
@@ -48,7 +51,9 @@ public abstract class JdbcWrapper implements Wrapper {
       throw SqlErrors.createRefusal(
           "unwrapping to " + type.getName() + " here; use the pool itself");
     }
-    return delegate.unwrap(type);
+    T driverObject = delegate.unwrap(type);
+    prepareExposure(driverObject);
+    return driverObject;
   }
 
   final boolean canUnwrapObject(Object visible, Class<?> type) throws SQLException {

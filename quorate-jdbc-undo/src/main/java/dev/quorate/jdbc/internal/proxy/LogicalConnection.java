@@ -62,6 +62,9 @@ public final class LogicalConnection {
   /** That of the last query, whose number of rows {@code FOUND_ROWS()} returns. */
   private @Nullable RecordedRead lastQueryRead;
 
+  /** Null unless an import is active, during which the driver blocks a rollback. */
+  private @Nullable SqlAction copyCancellation;
+
   private volatile boolean isClosed;
 
   static {
@@ -481,10 +484,22 @@ public final class LogicalConnection {
     }
   }
 
+  void setCopyCancellation(@Nullable SqlAction cancellation) {
+    copyCancellation = cancellation;
+  }
+
   void rollback() throws SQLException {
+    SqlAction cancellation = copyCancellation;
+    copyCancellation = null;
     LocalTransaction ending = detachTransaction();
-    if (ending != null) {
-      ending.rollback();
+    try {
+      if (cancellation != null) {
+        cancellation.runAction();
+      }
+    } finally {
+      if (ending != null) {
+        ending.rollback();
+      }
     }
   }
 

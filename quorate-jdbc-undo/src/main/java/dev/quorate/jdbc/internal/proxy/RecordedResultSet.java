@@ -229,6 +229,14 @@ final class RecordedResultSet extends JdbcProxy {
   }
 
   @Override
+  void prepareExposure(Object driverObject) throws SQLException {
+    LogicalConnection connection = findConnection();
+    if (connection != null) {
+      CopyInterceptor.interceptCopies(connection, driverObject);
+    }
+  }
+
+  @Override
   @Nullable LogicalConnection findConnection() {
     return findConnection(statement);
   }

@@ -117,8 +117,12 @@ public final class RecordedRead {
 
   /** Returns a read of {@code plan} at the snapshot that the next statement would use. */
   static RecordedRead createForSnapshot(SessionHolder holder, ReadPlan plan) {
+    return createForSnapshot(holder.getSnapshot(), plan);
+  }
+
+  static RecordedRead createForSnapshot(Snapshot snapshot, ReadPlan plan) {
     RecordedRead read = new RecordedRead();
-    read.beginRun(holder);
+    read.snapshot = snapshot;
     var unused = read.addStatement(plan, Parameters.NONE);
     return read;
   }

@@ -440,7 +440,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         : null;
   }
 
-  private Snapshot createSnapshot() {
+  Snapshot createSnapshot() {
     return participant.queryValidator().createSnapshot(server);
   }
 
