@@ -721,7 +721,14 @@ class LostResultTest {
     assertUndone(
         () -> {
           switch (source) {
-            case "execute" -> getPool().execute(step);
+            case "execute" ->
+                getPool()
+                    .execute(
+                        () -> {
+                          // The default handler would fail whichever Awaitility wait is running.
+                          Thread.currentThread().setUncaughtExceptionHandler((thread, error) -> {});
+                          step.run();
+                        });
             case "submit" -> assertThatThrownBy(getPool().submit(step)::get);
             case "runAsync" ->
                 assertThatThrownBy(CompletableFuture.runAsync(step, getPool())::join);
