@@ -12,3 +12,19 @@ Refusing every null was rejected, because it fails each order without a coupon t
 **Cost.** A key with a null `requestId` needs a default.
 
 **Why no fix exists.** Two requests with the equal arguments `Checkout(7, null)` are one order and its retry if the null is a coupon, and two orders if it is an id. A hash of the arguments, stored with the key, does not separate them either.
+
+## A second attempt
+
+**Fixed: a key without any value.** With `'%s/%s'.formatted(#p.customer, #p.attempt)` and two null properties, all such requests of all customers shared `null/null`. The call is now refused if every reference that the expression has evaluated is absent. That needs no name (`keyOfOnlyAbsentPropertiesIsRefused`).
+It also refuses a key that is meant to be such a constant, until one operand has a default.
+
+**Still open: a null beside a value.** The proof above is too strong. It excludes a rule that serves both programs, but a refusal is never a wrong answer. So the remaining choice is which correct programs to refuse. These were considered, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Refuse every null without a default | It ends the wrong answer, and fails every order without a coupon after the upgrade. Declared types cannot show that at startup. A narrower form was [a regression](null-coupon-id-is-refused.md) |
+| Run the first request, and answer a duplicate of a key with a null with another error | A real retry of an order without a coupon then looks like a failure, which invites a second order. A listener that catches only `DuplicateTransactionException` is redelivered without end |
+| The same, only if a stored hash of the arguments differs | It needs a new field in the log and the snapshots, fails a retry with a new timestamp, and misses equal arguments |
+| Refuse unless another component is named like an id | `(customerId, attempt)` passes, and `(reference, coupon)` fails |
+
+`absentPropertyWithAnotherNameIsRefusedInFormat` is expected to fail too.

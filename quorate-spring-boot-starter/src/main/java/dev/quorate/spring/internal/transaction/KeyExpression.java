@@ -70,6 +70,34 @@ final class KeyExpression {
     }
   }
 
+  /** One evaluation. It counts the references to parameters that it has evaluated. */
+  private final class Evaluation extends StandardEvaluationContext {
+    private final @Nullable Object[] arguments;
+    private int referenceCount;
+
+    /** The number of references whose operand has become the text "null". */
+    private int absentReferenceCount;
+
+    private @Nullable SpelNodeImpl firstAbsentOperand;
+
+    Evaluation(@Nullable Object[] arguments) {
+      this.arguments = arguments;
+    }
+
+    @Override
+    public @Nullable Object lookupVariable(String name) {
+      referenceCount++;
+      return arguments[getParameterIndex(name)];
+    }
+
+    /** Refuses a key without any value of the request, which all such requests would share. */
+    void requirePresentReference() {
+      if (firstAbsentOperand != null && absentReferenceCount == referenceCount) {
+        throw createAbsenceRefusal(firstAbsentOperand.toStringAST());
+      }
+    }
+  }
+
   /** Throws {@link IllegalArgumentException} if the declared types make {@code source} invalid. */
   KeyExpression(Method method, String source) {
     this.method = method;
@@ -90,16 +118,14 @@ final class KeyExpression {
    * @throws IllegalArgumentException if an operand has no stable text
    */
   @Nullable String evaluateText(@Nullable Object[] arguments) {
-    StandardEvaluationContext context =
-        new StandardEvaluationContext() {
-          @Override
-          public @Nullable Object lookupVariable(String name) {
-            return arguments[getParameterIndex(name)];
-          }
-        };
+    Evaluation context = new Evaluation(arguments);
     try {
       Object value = root.getValue(new ExpressionState(context));
-      return value == null ? null : value.toString();
+      if (value == null) {
+        return null;
+      }
+      context.requirePresentReference();
+      return value.toString();
     } catch (AbsentOperandException absence) {
       return null;
     }
@@ -244,6 +270,8 @@ final class KeyExpression {
 
     @Override
     public TypedValue getValueInternal(ExpressionState state) {
+      Evaluation evaluation = (Evaluation) state.getEvaluationContext();
+      int earlierPresentCount = evaluation.referenceCount - evaluation.absentReferenceCount;
       TypedValue result = node.getValueInternal(state);
       Object value = KeyOperands.unwrapOptional(result.getValue());
       boolean isNull = value == null || (isHeader && "".equals(value));
@@ -253,6 +281,10 @@ final class KeyExpression {
           throw new AbsentOperandException();
         } else if (findParameterIndex(node) >= 0 || namesIdentifier(node)) {
           throw createAbsenceRefusal(node.toStringAST());
+        }
+        evaluation.absentReferenceCount = evaluation.referenceCount - earlierPresentCount;
+        if (evaluation.firstAbsentOperand == null && evaluation.absentReferenceCount > 0) {
+          evaluation.firstAbsentOperand = node;
         }
       } else if (policy != AbsencePolicy.USE_DEFAULT) {
         requireIdentifiers(value, /* trustsToString= */ false);

@@ -133,6 +133,38 @@ class KeyExpressionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only its name distinguishes an optional id from an optional detail",
+      withExceptions = AssertionError.class)
+  void absentPropertyWithAnotherNameIsRefusedInFormat() {
+    assertThatThrownBy(
+        () ->
+            evaluateKey(
+                "'a/%s/%s'.formatted(#p0.customer, #p0.attempt)", new Payment("ann", null)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'a/%s/%s'.formatted(#p0.customer, #p0.attempt)",
+        "'a/' + '%s'.formatted(#p0.customer()) + T(String).valueOf(#p0.attempt())",
+        "true ? 'a/%s'.formatted(#p0.customer) : 'b/%s'.formatted(#p0.attempt)"
+      })
+  void keyOfOnlyAbsentPropertiesIsRefused(String source) {
+    assertThat(evaluateKey(source, new Payment("ann", "1"))).startsWith("a/ann");
+    assertThatThrownBy(() -> evaluateKey(source, new Payment(null, null)))
+        .hasMessageContainingAll("#p0.customer", "has no value");
+  }
+
+  @Test
+  void defaultsKeepTheKeyOfOnlyAbsentProperties() {
+    assertThat(
+            evaluateKey(
+                "'a/%s/%s'.formatted(#p0.customer ?: 'all', #p0.attempt)", new Payment(null, null)))
+        .isEqualTo("a/all/null");
+  }
+
+  @Test
   void absentParameterBesideAnotherValueIsRefusedInFormat() {
     assertThatThrownBy(() -> evaluateKey("'a/%s/%s'.formatted(#p0, #p1)", 7))
         .hasMessageContaining("#p1 has no value");
