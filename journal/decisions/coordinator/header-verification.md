@@ -27,3 +27,19 @@ An outgoing call does not verify. Its callee does, under the same rule, and aski
 **Cost.** The handler of a forged call runs until its first effect, as it does without a header unless it is `MANDATORY`.
 
 **Tests.** Without the verification, all eight cases of `HeaderVerificationTest` fail. See also `SequenceTableTest.updateWithForgedHeaderDoesNotCommit`, `HttpPropagationTest.unauthenticatedRequestDoesNotRollBack`, `GrpcPropagationTest`.
+
+## Verifying before the handler, without a round trip
+
+The callee would have to verify the header by itself. Today it cannot: only the nodes have the key, and the header has nothing else that a forger lacks. The cluster id is no secret. None of these was built:
+
+| Option | Verdict |
+|---|---|
+| Give the services the nodes' key | Each could sign any transaction's id again (K39) |
+| A second MAC, under a key that the nodes give to all services | It is sound, and needs no round trip: a service can already get a valid header by a begin. But it needs a new secret in the protocol, and a new field that every sender and the gateway pass on |
+| A public-key signature | The same new field, and a signature for each begin or log entry |
+| Send the verification at once, and let only a `MANDATORY` method wait for it | The method starts microseconds later, so that is the whole round trip |
+| Remember the verified transactions | A checkout calls each service once |
+
+A caller of 0.4, or a program that copies today's header, sends no new field, and a forger can omit it too. So the callee must either ask a node for those legitimate calls, or accept the forgery.
+The second MAC is the design for a release that may require it of all callers. Until then, the gap concerns only `MANDATORY` handlers, because the others also run without a header.
+`HeaderVerificationTest.forgedHeaderDoesNotStartMandatoryMethod` is expected to fail.

@@ -119,3 +119,31 @@ Losing only a write whose own operator throws needs an observer around every ope
 Two tests of `LostResultTest` and one of `ScheduledResultTest` are expected to fail.
 
 **Cost.** No wait and no message without a timeout. A task of `CompletableFuture` in a transaction costs one serialization of a single object, and each future eight markers and one queue node. While a future is unfinished, one thread wakes 200 times per second, and serializes two objects for each new wait of a caller whose future has stages. A writing task with a dependent costs one snapshot of at most 128 nodes, and so does each sampled timed wait. In the stress run, of which half polls every few milliseconds, that was about 0.15 ms of CPU time per transaction, compilation included.
+
+## An attempt to refute the argument
+
+A model that wrote none of these rules looked for evidence that they ignore. **The conclusion holds, two of its premises are too strong, and no rule was changed.**
+
+- A timed `get` does leave a trace outside the heap. On Java 25, `get(1, MILLISECONDS)` raised the thread's `ThreadInfo.getWaitedCount` by one, and gave a `jdk.ThreadPark` event of the flight recorder. But every wait for a lock or a pool raises that count too, and the event arrived 245 ms later, which each commit would have to wait for.
+  `getNow` and `get(0, MILLISECONDS)` gave neither.
+- An `allOf` can keep a reference to a task that had already ended. The node of `allOf(debit, lookup)` does. That of `allOf(debit, otherEndedTask, lookup)` does not, because complete subtrees are collapsed.
+
+Each open case has a counterpart with the opposite outcome. Except in the last three rows, the two differ only by a read of a future's field, which no code of Quorate can see:
+
+| Case | Its counterpart | Test that is expected to fail |
+|---|---|---|
+| `getNow`, then a fallback | The same work without `getNow`, then a `join` of the complete future | `fallbackAfterGetNowRollsBack` |
+| A timeout of an `allOf` that is created after the debit's end | The same after `debit.join()`, whose caller has the result. So the node's reference decides nothing | `timeoutOfAllOfThatIsCreatedAfterTheDebitRollsBack` |
+| spring/02: a timeout of `allOf` after the debit, then a `join` of each task | The same without `debit.join()`, which is a fallback | `joinOfEachTaskCommitsAfterATimeoutThatFollowsTheDebit` |
+| spring/12: the `allOf` completes during a pause between two waits | The pause is a fallback, and the second wait is missing | `pollerCommitsIfAnUnwrappedFutureEndsBetweenTwoWaits` |
+| An unsampled timed `get` of a stage | Any other short wait, then a `join` of the complete stage | `fallbackAfterUnsampledTimeoutOfAStageRollsBack` |
+| `completeOnTimeout` after `thenCompose` | The inner future completes the stage. Only that future refers to the stage, and it may be a plain one | `substituteOfAComposedStageRollsBack` |
+| An error that a Reactor chain handles | An error of a later lookup, as described above | `ScheduledResultTest.handledErrorAfterTheLastChangeOfThreadsRollsBack` |
+
+Two needless rollbacks have no such proof, but no exact rule was found for them either:
+
+- **spring/04**, a second wait for an `allOf` with a plain future (`secondWaitCommitsIfAnUnwrappedFutureEndsAfterTheDebit`). The debit could count as delivered once the caller waits for its stage again, as in a first wait.
+  But that wait can end by a timeout or a substitute, and the plain future can complete before the next sample. Such a program rolls back today, and would then charge twice.
+- **A new `allOf` after a timeout** (`joinOfANewAllOfCommitsAfterATimeoutThatFollowsTheDebit`). The node's reference would show the debit only for some orders of the arguments, and only if the lookup has a probe. The second wait has the gap of spring/04 too.
+
+The tests without a class name are in `FutureProgramTest`.

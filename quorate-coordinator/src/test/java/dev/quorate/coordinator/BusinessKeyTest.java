@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's part of K1. */
 class BusinessKeyTest {
@@ -90,6 +91,18 @@ class BusinessKeyTest {
     cluster.runFor(RETENTION.toMillis());
 
     assertThat(beginWithKey(KEY).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bounded memory cannot distinguish every former key from a new one",
+      withExceptions = AssertionError.class)
+  void repetitionAfterTheRetentionIsADuplicate() {
+    commitTransaction(beginWithKey(KEY).getReply().getTransactionId(), /* token= */ 1);
+
+    cluster.runFor(3 * RETENTION.toMillis());
+
+    assertThat(beginWithKey(KEY).getStatus()).isEqualTo(Status.COMMITTED);
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -191,6 +192,20 @@ class HeaderVerificationTest {
 
     assertThatThrownBy(write::get).hasMessageContaining("is not verified");
     assertThat(Applications.readSettledEntries(database)).doesNotContain(kind);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Only a node can verify a signature, and the first request to one follows the handler's start",
+      withExceptions = AssertionError.class)
+  void forgedHeaderDoesNotStartMandatoryMethod() throws Exception {
+    AtomicInteger runCount = new AtomicInteger();
+
+    transactions.runGlobal(
+        () -> sendForgedCall(response -> transactions.runMandatory(runCount::incrementAndGet)));
+
+    assertThat(runCount).hasValue(0);
   }
 
   @Test

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.ApplicationRunner;
 import org.springframework.boot.CommandLineRunner;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -449,6 +450,39 @@ class ScopeTest {
         });
 
     assertThat(readEntries()).containsExactly("local");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An unwrapped thread makes the same calls as a job or a listener",
+      withExceptions = AssertionError.class)
+  void requiredMethodOnUnwrappedThreadDoesNotSurviveTheRollback() {
+    transactions.runAndRollBack(
+        () -> {
+          Thread writer =
+              new Thread(
+                  new FutureTask<Boolean>(
+                      () -> {
+                        transactions.runGlobal(() -> insertEntry("lost"));
+                        return true;
+                      }));
+          writer.start();
+          writer.join();
+        });
+
+    assertThat(readEntries()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A plain future does not record which transaction has completed it",
+      withExceptions = AssertionError.class)
+  void capturedFutureGetsNoValueOfARolledBackTransaction() {
+    CompletableFuture<String> result = new CompletableFuture<>();
+
+    transactions.runAndRollBack(() -> result.complete("placed"));
+
+    assertThat(result.isDone() && !result.isCompletedExceptionally()).isFalse();
   }
 
   @Test

@@ -406,6 +406,109 @@ class FutureProgramTest {
     assertThat(context.isRollbackOnly()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(value = "getNow only reads a field", withExceptions = AssertionError.class)
+  void fallbackAfterGetNowRollsBack() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              debit.future.getNow(0);
+              debit.finishTask();
+            });
+
+    assertThat(context.isRollbackOnly()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A wait that no sample sees leaves no trace in a stage",
+      withExceptions = AssertionError.class)
+  void fallbackAfterUnsampledTimeoutOfAStageRollsBack() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              assertThatThrownBy(() -> debit.createStage().get(0, MILLISECONDS))
+                  .isInstanceOf(TimeoutException.class);
+              debit.finishTask();
+            });
+
+    assertThat(context.isRollbackOnly()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A debit that was joined before the allOf leaves the same trace, and must commit",
+      withExceptions = AssertionError.class)
+  void timeoutOfAllOfThatIsCreatedAfterTheDebitRollsBack() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              debit.finishTask();
+              waitForTimeout(allOf(debit.future, lookup.future));
+            });
+
+    assertThat(context.isRollbackOnly()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A join of a complete future only reads a field",
+      withExceptions = AssertionError.class)
+  void joinOfEachTaskCommitsAfterATimeoutThatFollowsTheDebit() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              CompletableFuture<?> all = allOf(debit.future, lookup.future);
+              debit.finishTask();
+              waitForTimeout(all);
+              lookup.releaseTask();
+              lookup.future.join();
+              debit.future.join();
+            });
+
+    assertThat(context.isRollbackOnly()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An allOf is no dependent of a source that was already complete",
+      withExceptions = AssertionError.class)
+  void joinOfANewAllOfCommitsAfterATimeoutThatFollowsTheDebit() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              CompletableFuture<?> all = allOf(debit.future, lookup.future);
+              debit.finishTask();
+              waitForTimeout(all);
+              lookup.releaseTask();
+              allOf(debit.future, lookup.future).join();
+            });
+
+    assertThat(context.isRollbackOnly()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No probe sees whether a source or a substitute completes the allOf",
+      withExceptions = AssertionError.class)
+  void secondWaitCommitsIfAnUnwrappedFutureEndsAfterTheDebit() throws Exception {
+    TransactionContext context =
+        runInTransaction(
+            (debit, lookup) -> {
+              CompletableFuture<Boolean> unwrapped = new CompletableFuture<>();
+              CompletableFuture<?> all = allOf(debit.future, unwrapped);
+              var unused =
+                  debit.future.thenRun(
+                      () ->
+                          unwrapped.completeOnTimeout(true, SAMPLED_TIMEOUT_MILLIS, MILLISECONDS));
+              waitForTimeout(all);
+              debit.releaseDuringWait();
+              all.join();
+            });
+
+    assertThat(context.isRollbackOnly()).isFalse();
+  }
+
   private static TransactionContext runInTransaction(Program program) throws Exception {
     TransactionContext context = TransactionContext.forTransaction(1, Duration.ofMinutes(2));
     List<Task> tasks = new ArrayList<>();
