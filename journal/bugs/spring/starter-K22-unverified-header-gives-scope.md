@@ -10,4 +10,4 @@
 
 **Cost.** None for a checkout.
 
-**Open.** Verifying before a `MANDATORY` handler would close the rest, because other handlers also run without a header. It was not done: the guides recommend `MANDATORY` for every participant, so it would add two of the checkout's 16 waits again.
+**Open.** Verifying before a `MANDATORY` handler would close the rest, because other handlers also run without a header. It was not done: the guides recommend `MANDATORY` for every participant, so it would add two of the checkout's 16 waits again. [The options without a wait](../../decisions/coordinator/header-verification.md#verifying-before-the-handler-without-a-round-trip) need a new field from every caller.
