@@ -24,6 +24,7 @@ import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Rules G2 to G5. The resource starts in group 1, and transactions begin in group 0. */
@@ -398,18 +399,63 @@ class ResourceMoveTest {
   }
 
   @Test
-  void recoveredGroupServesWhileAnotherStaysDown() {
+  void recoveredSourceGrantsNoLockWhileTheNewOwnerIsUnreachable() throws IOException {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    TestGroup backup = copyGroup(1);
+    moveResource(1, 2);
+    TestInstance target = connectInstance(2, 1);
+    assertThat(claimDatabase(target, 1, 0)).isEqualTo(Status.OK);
+    target.prepare(1);
+    cluster.unreachableGroupIds = Set.of(2);
+    cluster.setLeader(1, backup);
+    backup.forceRecovery(1_900_000_000_000L);
+
+    TestInstance outdated = connectInstance(1, 0);
+    startClaim(outdated, 0, 0);
+    cluster.runFor(10_000);
+
+    assertThat(outdated.lock(cluster.begin(), 1).getStatus())
+        .isIn(Status.MOVED, Status.WRONG_DATABASE);
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(1_000);
+    assertThat(connectInstance(1, 0).checkLock(1).getReply().getOwner().getGroupId()).isEqualTo(2);
+  }
+
+  @Test
+  void recoveredGroupReportsAnUnreachableGroupAndServesOnceThatAnswers() {
     cluster.formatVersion = FormatVersions.V5;
     assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
     cluster.unreachableGroupIds = Set.of(2);
     source.group.forceRecovery(1_900_000_000_000L);
 
     Call claim = startClaim(connectInstance(1, 0), 0, 0);
-    cluster.runFor(4_000);
-    assertThat(claim.isAnswered()).isFalse();
-    cluster.runFor(1_100);
+    cluster.runFor(5_100);
+    assertThat(claim.getStatus()).isEqualTo(Status.MOVED);
+    assertThat(claim.getReply().getDetail()).contains("the groups [2]");
+    assertThat(findWriteObstacle(source.group)).isEqualTo(claim.getReply().getDetail());
 
-    assertThat(claim.getStatus()).isEqualTo(Status.OK);
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(1_000);
+    assertThat(findWriteObstacle(source.group)).isNull();
+    assertThat(claimDatabase(connectInstance(1, 0), 0, 0)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void repeatedInstallationAcceptsTheCheckpointsOfTheLostOne() {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    cluster.unreachableGroupIds = Set.of(2);
+    startMove(1, 2);
+    cluster.dropMessages();
+    cluster.runFor(100);
+    TestGroup target = cluster.getGroup(2);
+    target.forceRecovery(target.getWallTimeMs());
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(2_000);
+
+    long lostCheckpoint = Checkpoints.computeFirstCheckpoint(1_000_000, 0);
+    assertThat(claimDatabase(connectInstance(2, 1), 1, lostCheckpoint)).isEqualTo(Status.OK);
   }
 
   @Test
@@ -471,6 +517,17 @@ class ResourceMoveTest {
     assertThat(cluster.getGroup(sourceGroupId).coordinator.getInspector().locateResource(name))
         .returns(targetGroupId, LocationView::ownerGroupId)
         .returns(false, LocationView::isMoving);
+  }
+
+  private TestGroup copyGroup(int groupId) throws IOException {
+    TestGroup copy =
+        new TestGroup(cluster, groupId, TestCluster.GROUP_COUNT, CoordinatorSettings.DEFAULTS);
+    copy.copyState(cluster.getGroup(groupId));
+    return copy;
+  }
+
+  private static @Nullable String findWriteObstacle(TestGroup group) {
+    return group.coordinator.getStatistics().resources().getFirst().delivery().writeObstacle();
   }
 
   private TestInstance connectInstance(int groupId, int epoch) {

@@ -140,11 +140,13 @@ final class ResourceMover {
   }
 
   private void startMove(ResourceName name, int epoch, int ownerGroupId) {
+    boolean hasWallTime = context.state.getFormatVersion() >= FormatVersions.V5;
     startTransition(
         ResourceLocation.newBuilder()
             .setName(name.value())
             .setEpoch(epoch)
             .setOwnerGroupId(ownerGroupId)
+            .setFreezeWallTimeMs(hasWallTime ? context.runtime.getWallTimeMs() : 0)
             .build(),
         () -> startTransfer(name.computeId()));
   }

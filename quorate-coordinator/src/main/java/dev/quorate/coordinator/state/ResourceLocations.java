@@ -5,6 +5,7 @@ import dev.quorate.coordinator.format.DatabaseBinding;
 import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.coordinator.resource.Checkpoints;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -101,6 +102,11 @@ public final class ResourceLocations {
         .build();
   }
 
+  private boolean isFrozenBeforeRecovery(ResourceLocation command) {
+    return state.getFormatVersion() >= FormatVersions.V5
+        && Checkpoints.computeClockIndex(command.getFreezeWallTimeMs()) < state.getRecoveryIndex();
+  }
+
   /** Without pages, the resource is registered by its first instance. */
   private ResourceLocation installResource(ResourceLocation command) {
     ResourceLocation.Builder location =
@@ -117,6 +123,10 @@ public final class ResourceLocations {
     long offset =
         Checkpoints.computeFirstCheckpoint(
             command.getFreezeIndex() + 1 - index, resource.getBinding().getCheckpointOffset());
+    if (isFrozenBeforeRecovery(command)) {
+      // A lost installation may have issued checkpoints. All are below those of the recovery's index.
+      offset = Math.max(offset, 0);
+    }
     resource.setBinding(resource.getBinding().toBuilder().setCheckpointOffset(offset).build());
     resource.getUndoHistory().raiseFloor(index);
     if (resource.getLastLossMs() instanceof Long lossMs) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** The quick set of seeds. Reproduce a failure with {@code quorate simulate --seed N --trace}. */
@@ -52,13 +51,11 @@ class SimulationTest {
 
   /** See journal/testing/combined-simulation.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void moveRepairsAResourceWhoseBackupInterruptedAMove() {
     assertThat(Simulation.runCombinedSeed(49_005_338, null).failure()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void instanceFindsARepairedResource() {
     assertThat(Simulation.runCombinedSeed(49_018_589, null).failure()).isEmpty();
   }

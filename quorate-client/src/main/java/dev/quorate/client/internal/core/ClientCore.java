@@ -14,6 +14,7 @@ import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -221,8 +222,11 @@ public final class ClientCore implements QuorateClient {
 
   public CompletableFuture<?> claimDatabaseAsync(ResourceName name, DatabaseIdentity identity) {
     ResourceRoute route = dispatcher.getRoute(name);
-    dispatcher.submit(
-        (ignored, nowNanos) -> dispatcher.getMoveFollower().witnessTerm(route, identity.term()));
+    // A forced recovery can give an epoch to a second group, whose term would make this client refuse
+    // the leader of the first. The claim's signed position is evidence only against its own group.
+    int epoch = ResourceEpochs.getEpoch(identity.term());
+    long term = epoch == 0 ? identity.term() : ResourceEpochs.addEpoch(epoch, 0);
+    dispatcher.submit((ignored, nowNanos) -> dispatcher.getMoveFollower().witnessTerm(route, term));
     return new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher);
   }
 

@@ -139,8 +139,11 @@ public final class DatabaseBinder {
 
   /** Returns why no instance can use the resource until an operator acts, or null. */
   public @Nullable String findObstacle() {
-    return (lacksMove && !isVerified) || hasLaterEpochElsewhere()
-        ? describeLostMove(context.groupId)
+    if (lacksMove && !isVerified) {
+      return describeLostMove(context.groupId);
+    }
+    return inquiry != null && inquiry.findObstacle() instanceof String obstacle
+        ? obstacle
         : lostEntriesRefusal;
   }
 
@@ -280,7 +283,7 @@ public final class DatabaseBinder {
     hasWritesSinceCheckpoint |= resource.getOpenCount() > 0 || resource.getBacklogCount() > 0;
     boolean hasAccepted = hasBecomeVerified;
     hasBecomeVerified = false;
-    if (claims.isEmpty() || !checkOtherGroups()) {
+    if ((claims.isEmpty() && inquiry == null) || !checkOtherGroups()) {
       return hasAccepted;
     }
     boolean isUncontested =
@@ -304,15 +307,14 @@ public final class DatabaseBinder {
       inquiry = new LocationInquiry(context, resource.getName());
     }
     hasReceivedClaim = true;
-    if (hasLaterEpochElsewhere()) {
-      claims.forEach(
-          claim -> claim.request.refuse(Status.MOVED, describeLostMove(context.groupId)));
-      claims.clear();
-      return false;
-    } else if (inquiry != null && inquiry.tryFinish()) {
+    if (inquiry == null || (!inquiry.hasLaterEpoch() && inquiry.tryFinish())) {
       inquiry = null;
+      return true;
+    } else if (!claims.isEmpty() && inquiry.findObstacle() instanceof String obstacle) {
+      claims.forEach(claim -> claim.request.refuse(Status.MOVED, obstacle));
+      claims.clear();
     }
-    return inquiry == null;
+    return false;
   }
 
   public boolean isCheckpointDue() {

@@ -4,26 +4,28 @@ import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the other groups whether a resource has left this one in entries that a forced recovery has
- * lost. Its database shows that only once the new owner has applied a batch there (G6).
+ * lost. Its database shows that only once the new owner has applied a batch there (G6). Any group
+ * can be that owner, so the inquiry needs the answers of all.
  */
 final class LocationInquiry {
-  /** A group that is down for longer must not keep the recovered one from serving. */
-  static final long TIMEOUT_MS = 5_000;
+  /** After this time, the unanswered groups are reported to the instances and the operator. */
+  private static final long REPORT_DELAY_MS = 5_000;
 
   private final LeaderContext context;
   private final ResourceName name;
   private final BitSet unansweredGroupIds = new BitSet();
-  private final long deadlineMs;
+  private final long reportTimeMs;
   private long retransmitMs;
   private boolean hasLaterEpoch;
 
   LocationInquiry(LeaderContext context, ResourceName name) {
     this.context = context;
     this.name = name;
-    deadlineMs = context.nowMs + TIMEOUT_MS;
+    reportTimeMs = context.nowMs + REPORT_DELAY_MS;
     unansweredGroupIds.set(0, context.groupCount);
     unansweredGroupIds.clear(context.groupId);
   }
@@ -32,9 +34,20 @@ final class LocationInquiry {
     return hasLaterEpoch;
   }
 
+  /** Returns why the inquiry cannot finish without an operator, or null. */
+  @Nullable String findObstacle() {
+    if (hasLaterEpoch) {
+      return DatabaseBinder.describeLostMove(context.groupId);
+    }
+    return unansweredGroupIds.isEmpty() || context.nowMs < reportTimeMs
+        ? null
+        : "Group %d was recovered by force, and the groups %s have not answered whether they own the resource; start or recover them"
+            .formatted(context.groupId, unansweredGroupIds.stream().boxed().toList());
+  }
+
   /** Returns whether the inquiry has ended, and otherwise repeats the unanswered queries. */
   boolean tryFinish() {
-    if (unansweredGroupIds.isEmpty() || context.nowMs >= deadlineMs) {
+    if (unansweredGroupIds.isEmpty()) {
       return true;
     } else if (context.nowMs >= retransmitMs) {
       retransmitMs = context.nowMs + Timeouts.PROBE_MS;
