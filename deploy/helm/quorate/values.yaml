@@ -20,6 +20,7 @@ replicasPerGroup: 3
 # The Secret with ca.pem, and node-ID.pem and node-ID.key for every node.
 certificateSecret: quorate-certificates
 
+# Each node has two volumes with these settings: one for its data, and one for its witness file.
 storage:
   size: 8Gi
   # It must have volumeBindingMode: WaitForFirstConsumer, so that each volume is in its node's zone.

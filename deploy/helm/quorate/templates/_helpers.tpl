@@ -29,6 +29,7 @@ securityContext:
   seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
+{{/* It ends with volumeMounts, to which the StatefulSet appends. */}}
 {{- define "quorate.containerSettings" -}}
 image: {{ required "Set image" .Values.image | quote }}
 resources: {{ toJson .Values.resources }}

@@ -1,4 +1,9 @@
 {{- if not .Values.format }}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- if lt (len .spec.volumeClaimTemplates) 2 }}
+{{- fail "The StatefulSet has no witness claim, and its claim templates cannot change. Follow 'Upgrade from 0.4' in docs/operations/kubernetes.md" }}
+{{- end }}
+{{- end }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -86,8 +91,12 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 6
           {{- include "quorate.containerSettings" . | nindent 10 }}
+            - {name: witness, mountPath: /var/cache/quorate}
       volumes: {{- include "quorate.volumes" . | nindent 8 }}
   volumeClaimTemplates:
     - metadata: {name: data}
+      spec: {{- include "quorate.claimSpec" . | nindent 8 }}
+    # Its file reveals that the data volume was restored from a snapshot, so it must never be restored itself.
+    - metadata: {name: witness}
       spec: {{- include "quorate.claimSpec" . | nindent 8 }}
 {{- end }}

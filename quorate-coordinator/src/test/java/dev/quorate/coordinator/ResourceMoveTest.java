@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules G2 to G5. The resource starts in group 1, and transactions begin in group 0. */
 class ResourceMoveTest {
@@ -456,6 +458,47 @@ class ResourceMoveTest {
 
     long lostCheckpoint = Checkpoints.computeFirstCheckpoint(1_000_000, 0);
     assertThat(claimDatabase(connectInstance(2, 1), 1, lostCheckpoint)).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outcomeReachesTheNewOwnerAfterItsSourceHasLostTheMove(boolean hasOutdatedCopy)
+      throws IOException {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    TestGroup backup =
+        hasOutdatedCopy
+            ? copyGroup(1)
+            : new TestGroup(cluster, 1, TestCluster.GROUP_COUNT, CoordinatorSettings.DEFAULTS);
+    long transactionId = source.prepare(1);
+    moveResource(1, 2);
+    cluster.setLeader(1, backup);
+    backup.forceRecovery(1_900_000_000_000L);
+    cluster.unreachableGroupIds = Set.of(2);
+
+    cluster.rollBack(transactionId);
+    cluster.runFor(6_000);
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(3_000);
+
+    assertThat(cluster.getGroup(2).coordinator.getStatistics().resources().getFirst().backlogCount())
+        .isOne();
+    assertThat(cluster.getGroup(0).coordinator.getStatistics().resolvingTransactionCount())
+        .isZero();
+  }
+
+  @Test
+  void recoveredOwnerAcknowledgesAnOutcomeWithoutAnInstance() {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    long transactionId = source.prepare(1);
+    source.group.forceRecovery(1_900_000_000_000L);
+
+    cluster.rollBack(transactionId);
+    cluster.runFor(1_000);
+
+    assertThat(cluster.getGroup(0).coordinator.getStatistics().resolvingTransactionCount())
+        .isZero();
   }
 
   @Test

@@ -64,11 +64,11 @@ public final class Leader {
         new TransactionSigner(signer.getTermStart().getSigningKey());
     home = new HomeLeader(context, transactionSigner);
     resource = new ResourceLeader(context);
-    deliveries = new DeliveryReceiver(context);
     authority = new TransactionAuthority(context, transactionSigner);
     signed = new SignedRequestHandlers(authority, home, resource);
     carriedAcquires = new CarriedAcquires(home, resource.locks, signed.acquireHandler);
     mover = new ResourceMover(context, resource, this::closeSession);
+    deliveries = new DeliveryReceiver(context, mover::findOutcomeRedirect);
     state.setObservers(home, resource, deliveries);
     context.channels.announceLeadership();
   }

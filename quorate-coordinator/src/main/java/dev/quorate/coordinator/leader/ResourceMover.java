@@ -6,6 +6,7 @@ import dev.quorate.coordinator.GroupInspector.ResourceChange;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.coordinator.leader.binding.DatabaseBinder;
+import dev.quorate.coordinator.leader.binding.LocationInquiry;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.lock.AttachedResources;
@@ -20,6 +21,9 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,9 @@ final class ResourceMover {
 
   /** The frozen resources whose drop this leader has not appended. */
   private final LongSet unacknowledgedIds = new LongArraySet();
+
+  /** By resource id, the inquiries that outcomes have started after a forced recovery. */
+  private final Map<Long, LocationInquiry> outcomeInquiries = new HashMap<>();
 
   private long retransmitMs;
 
@@ -182,8 +189,11 @@ final class ResourceMover {
 
   /** Drops an outdated copy at once if its successor has answered, and has the latest state. */
   private void handleLocationAnswer(ResourceLocation answer, int sourceGroupId) {
-    if (resources.find(computeId(answer)) instanceof AttachedResource resource) {
-      resources.markActive(resource).binder.handleLocationAnswer(sourceGroupId, answer.getEpoch());
+    if (outcomeInquiries.get(answer.getResourceId()) instanceof LocationInquiry inquiry) {
+      inquiry.handleAnswer(sourceGroupId, answer);
+    }
+    if (resources.find(answer.getResourceId()) instanceof AttachedResource resource) {
+      resources.markActive(resource).binder.handleLocationAnswer(sourceGroupId, answer);
       if (resource.binder.hasLaterEpochElsewhere()
           && answer.getOwnerGroupId() == sourceGroupId
           && answer.getCheckpoint() >= resource.state.getBinding().getCheckpoint()) {
@@ -194,21 +204,55 @@ final class ResourceMover {
 
   /** The sender repeats the query of a resource that is being installed. */
   private void answerLocationQueries(GroupMessage message) {
-    for (String query : message.getLocationQueriesList()) {
-      ResourceName name = new ResourceName(query);
-      if (!resources.isInTransition(name.computeId())) {
-        OwnershipView view = inspectOwnership(name);
-        context
-            .channels
-            .get(message.getSourceGroupId())
-            .getMessage()
-            .addLocationAnswersBuilder()
-            .setName(query)
-            .setEpoch(view.location().epoch())
-            .setOwnerGroupId(view.location().ownerGroupId())
-            .setCheckpoint(view.checkpoint());
+    for (long id : message.getLocationQueriesList()) {
+      if (!resources.isInTransition(id)) {
+        ResourceLocation.Builder answer =
+            context
+                .channels
+                .get(message.getSourceGroupId())
+                .getMessage()
+                .addLocationAnswersBuilder()
+                .setResourceId(id);
+        if (locations.findLocation(id) instanceof ResourceLocation location) {
+          answer.setEpoch(location.getEpoch()).setOwnerGroupId(location.getOwnerGroupId());
+        }
+        if (resources.find(id) instanceof AttachedResource resource) {
+          answer.setCheckpoint(resource.state.getBinding().getCheckpoint());
+        }
       }
     }
+  }
+
+  /**
+   * Returns the group to which an outcome must be repeated that this recovered group has applied,
+   * because the resource may have left in the lost entries (G6). That is this group until the
+   * others have answered. The result is empty if the outcome has reached the owner.
+   */
+  OptionalInt findOutcomeRedirect(long resourceId) {
+    if (context.state.getFormatVersion() < FormatVersions.V5 || !mayHaveLostMove(resourceId)) {
+      return OptionalInt.empty();
+    }
+    LocationInquiry inquiry =
+        outcomeInquiries.computeIfAbsent(resourceId, id -> new LocationInquiry(context, id));
+    boolean isFinished = inquiry.tryFinish();
+    if (inquiry.hasLaterEpoch()) {
+      if (inquiry.isOverdue()) {
+        outcomeInquiries.remove(resourceId); // A repair can replace the answers.
+      }
+      return OptionalInt.of(inquiry.getRedirectGroupId());
+    }
+    return isFinished ? OptionalInt.empty() : OptionalInt.of(context.groupId);
+  }
+
+  /**
+   * A resource without a database stores no checkpoint, so an attached instance confirms it.
+   * Otherwise each election would make its outcomes depend on all groups.
+   */
+  private boolean mayHaveLostMove(long resourceId) {
+    return !(resources.find(resourceId) instanceof AttachedResource resource)
+        || (resource.binder.getServerId() == 0
+            ? resource.listSessions().isEmpty()
+            : resource.binder.lacksCheckpointSinceRecovery());
   }
 
   /** A target's new leader has not seen the transfers that its predecessor got. */

@@ -14,5 +14,8 @@ public interface DeliveryObserver {
   /** The outcome had no effect, and must be repeated to {@code groupId} (G4). */
   default void onResolveRedirected(int resolveIndex, int groupId) {}
 
+  /** The outcome was applied by a group that has been through a forced recovery (G6). */
+  default void onResolveAppliedAfterRecovery(int resolveIndex, long resourceId) {}
+
   default void onDeliveryApplied(Delivery delivery) {}
 }

@@ -377,6 +377,9 @@ public final class GroupState {
               resolveIndex, locations.getRedirectGroupId(outcome.resourceId()));
         } else {
           applyOutcome(outcome, commands.getFormatVersion());
+          if (recoveryIndex > 0) {
+            deliveryObserver.onResolveAppliedAfterRecovery(resolveIndex, outcome.resourceId());
+          }
         }
       }
       deliveryObserver.onDeliveryApplied(delivery);

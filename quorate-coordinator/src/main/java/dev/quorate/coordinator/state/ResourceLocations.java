@@ -124,7 +124,8 @@ public final class ResourceLocations {
         Checkpoints.computeFirstCheckpoint(
             command.getFreezeIndex() + 1 - index, resource.getBinding().getCheckpointOffset());
     if (isFrozenBeforeRecovery(command)) {
-      // A lost installation may have issued checkpoints. All are below those of the recovery's index.
+      // A lost installation may have issued checkpoints. All are below those of the recovery's
+      // index.
       offset = Math.max(offset, 0);
     }
     resource.setBinding(resource.getBinding().toBuilder().setCheckpointOffset(offset).build());

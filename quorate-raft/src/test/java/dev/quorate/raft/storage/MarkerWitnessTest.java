@@ -3,6 +3,7 @@ package dev.quorate.raft.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.raft.storage.directory.DataDirectory;
+import dev.quorate.raft.storage.directory.MarkerWitness;
 import dev.quorate.raft.storage.directory.NumberedFiles;
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.disk.FileIdentity;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore that preserves every file identity, as that of a volume snapshot does. */
 class MarkerWitnessTest {
@@ -132,6 +134,29 @@ class MarkerWitnessTest {
     Files.createFile(witnessDirectory);
 
     assertThat(restartNode()).isEmpty();
+  }
+
+  @Test
+  void witnessDirectoryOnTheDataVolumeIsReported() throws IOException {
+    restartNode();
+
+    assertThat(new MarkerWitness(new DataDirectory(disk, data), 1).reportSharedVolume()).isTrue();
+    assertThat(
+            new MarkerWitness(new DataDirectory(new FileSystemDisk(), data), 1).reportSharedVolume())
+        .isFalse();
+  }
+
+  /** See journal/decisions/consensus/lost-state-detection.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void snapshotIsDetectedOnAMachineWithoutTheWitnessFile() throws IOException {
+    restartNode();
+    saveSnapshot("snapshot");
+    restartNode();
+    restoreSnapshot("snapshot");
+    Files.move(witnessDirectory, root.resolve("former-witness"));
+
+    assertThat(restartNode()).contains(RecoveryReason.RESTORED_COPY);
   }
 
   private TestNode openNode() throws StorageException {

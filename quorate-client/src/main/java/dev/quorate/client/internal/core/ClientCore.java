@@ -222,7 +222,8 @@ public final class ClientCore implements QuorateClient {
 
   public CompletableFuture<?> claimDatabaseAsync(ResourceName name, DatabaseIdentity identity) {
     ResourceRoute route = dispatcher.getRoute(name);
-    // A forced recovery can give an epoch to a second group, whose term would make this client refuse
+    // A forced recovery can give an epoch to a second group, whose term would make this client
+    // refuse
     // the leader of the first. The claim's signed position is evidence only against its own group.
     int epoch = ResourceEpochs.getEpoch(identity.term());
     long term = epoch == 0 ? identity.term() : ResourceEpochs.addEpoch(epoch, 0);

@@ -3,6 +3,7 @@ package dev.quorate.coordinator.leader.binding;
 import static dev.quorate.coordinator.leader.binding.Attachments.NO_SERVER;
 
 import dev.quorate.coordinator.format.DatabaseBinding;
+import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.coordinator.leader.context.AlertLog;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
@@ -117,14 +118,14 @@ public final class DatabaseBinder {
     return !isVerified && (lacksMove || lacksCheckpointSinceRecovery());
   }
 
-  private boolean lacksCheckpointSinceRecovery() {
+  public boolean lacksCheckpointSinceRecovery() {
     return computeLogIndex(binding.getCheckpoint()) < context.state.getRecoveryIndex();
   }
 
   /** Follows the answer of {@code groupId} to a {@link LocationInquiry}. */
-  public void handleLocationAnswer(int groupId, int epoch) {
+  public void handleLocationAnswer(int groupId, ResourceLocation answer) {
     if (inquiry != null) {
-      inquiry.handleAnswer(groupId, epoch);
+      inquiry.handleAnswer(groupId, answer);
     }
   }
 
@@ -304,7 +305,7 @@ public final class DatabaseBinder {
     if (!hasReceivedClaim
         && lacksCheckpointSinceRecovery()
         && context.state.getFormatVersion() >= FormatVersions.V5) {
-      inquiry = new LocationInquiry(context, resource.getName());
+      inquiry = new LocationInquiry(context, resource.getId());
     }
     hasReceivedClaim = true;
     if (inquiry == null || (!inquiry.hasLaterEpoch() && inquiry.tryFinish())) {

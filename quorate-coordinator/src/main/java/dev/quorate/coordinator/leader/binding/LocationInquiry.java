@@ -1,7 +1,7 @@
 package dev.quorate.coordinator.leader.binding;
 
+import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.coordinator.leader.context.LeaderContext;
-import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -11,54 +11,70 @@ import org.jspecify.annotations.Nullable;
  * lost. Its database shows that only once the new owner has applied a batch there (G6). Any group
  * can be that owner, so the inquiry needs the answers of all.
  */
-final class LocationInquiry {
+public final class LocationInquiry {
   /** After this time, the unanswered groups are reported to the instances and the operator. */
   private static final long REPORT_DELAY_MS = 5_000;
 
   private final LeaderContext context;
-  private final ResourceName name;
+  private final long resourceId;
   private final BitSet unansweredGroupIds = new BitSet();
   private final long reportTimeMs;
   private long retransmitMs;
-  private boolean hasLaterEpoch;
+  private int latestEpoch;
+  private int redirectGroupId;
 
-  LocationInquiry(LeaderContext context, ResourceName name) {
+  public LocationInquiry(LeaderContext context, long resourceId) {
     this.context = context;
-    this.name = name;
+    this.resourceId = resourceId;
     reportTimeMs = context.nowMs + REPORT_DELAY_MS;
     unansweredGroupIds.set(0, context.groupCount);
     unansweredGroupIds.clear(context.groupId);
   }
 
-  boolean hasLaterEpoch() {
-    return hasLaterEpoch;
+  public boolean hasLaterEpoch() {
+    return latestEpoch > context.state.getLocations().getEpoch(resourceId);
+  }
+
+  /**
+   * Returns the group that has answered with the highest epoch, because the owner that it names may
+   * not have installed the resource yet. If that owner is this group, the result is this group.
+   */
+  public int getRedirectGroupId() {
+    return redirectGroupId;
+  }
+
+  public boolean isOverdue() {
+    return context.nowMs >= reportTimeMs;
   }
 
   /** Returns why the inquiry cannot finish without an operator, or null. */
   @Nullable String findObstacle() {
-    if (hasLaterEpoch) {
+    if (hasLaterEpoch()) {
       return DatabaseBinder.describeLostMove(context.groupId);
     }
-    return unansweredGroupIds.isEmpty() || context.nowMs < reportTimeMs
+    return unansweredGroupIds.isEmpty() || !isOverdue()
         ? null
         : "Group %d was recovered by force, and the groups %s have not answered whether they own the resource; start or recover them"
             .formatted(context.groupId, unansweredGroupIds.stream().boxed().toList());
   }
 
   /** Returns whether the inquiry has ended, and otherwise repeats the unanswered queries. */
-  boolean tryFinish() {
+  public boolean tryFinish() {
     if (unansweredGroupIds.isEmpty()) {
       return true;
     } else if (context.nowMs >= retransmitMs) {
       retransmitMs = context.nowMs + Timeouts.PROBE_MS;
       unansweredGroupIds.stream()
-          .forEach(id -> context.channels.get(id).getMessage().addLocationQueries(name.value()));
+          .forEach(id -> context.channels.get(id).getMessage().addLocationQueries(resourceId));
     }
     return false;
   }
 
-  void handleAnswer(int groupId, int epoch) {
+  public void handleAnswer(int groupId, ResourceLocation answer) {
     unansweredGroupIds.clear(groupId);
-    hasLaterEpoch |= epoch > context.state.getLocations().getEpoch(name.computeId());
+    if (answer.getEpoch() > latestEpoch) {
+      latestEpoch = answer.getEpoch();
+      redirectGroupId = answer.getOwnerGroupId() == context.groupId ? context.groupId : groupId;
+    }
   }
 }

@@ -12,11 +12,14 @@ import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.state.DeliveryObserver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.LongFunction;
 
 /** Appends other groups' deliveries, and answers each when it is applied (M1). */
 public final class DeliveryReceiver implements DeliveryObserver {
   private final LeaderContext context;
   private final EarlyAcceptances earlyAcceptances;
+  private final LongFunction<OptionalInt> redirectFinder;
 
   /** The answer to the delivery that is being applied. */
   private final Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
@@ -24,8 +27,10 @@ public final class DeliveryReceiver implements DeliveryObserver {
   /** Its first 64 enlistments that are not accepted. */
   private long refusedMask;
 
-  public DeliveryReceiver(LeaderContext context) {
+  /** {@code redirectFinder} maps a resource id to the group that may also need its outcomes. */
+  public DeliveryReceiver(LeaderContext context, LongFunction<OptionalInt> redirectFinder) {
     this.context = context;
+    this.redirectFinder = redirectFinder;
     earlyAcceptances = new EarlyAcceptances(context);
   }
 
@@ -90,6 +95,14 @@ public final class DeliveryReceiver implements DeliveryObserver {
   public void onResolveRedirected(int resolveIndex, int groupId) {
     acknowledgement.addRedirectedResolves(
         RedirectedResolve.newBuilder().setIndex(resolveIndex).setGroupId(groupId));
+  }
+
+  @Override
+  public void onResolveAppliedAfterRecovery(int resolveIndex, long resourceId) {
+    OptionalInt groupId = redirectFinder.apply(resourceId);
+    if (groupId.isPresent()) {
+      onResolveRedirected(resolveIndex, groupId.getAsInt());
+    }
   }
 
   @Override

@@ -102,10 +102,14 @@ public final class RecordRepair implements BranchRepair {
   @Override
   public List<String> describeChanges(long transactionId) throws SQLException {
     List<UndoRecord> records = runTransaction(session -> claimRecords(session, transactionId));
-    return UndoRecord.combineRecords(records).listChanges(Change.class).stream()
-        .filter(change -> !(change instanceof Change.ColumnTypes))
-        .map(ChangeFormat::formatChange)
-        .toList();
+    List<String> changes =
+        UndoRecord.combineRecords(records).listChanges(Change.class).stream()
+            .filter(change -> !(change instanceof Change.ColumnTypes))
+            .map(ChangeFormat::formatChange)
+            .toList();
+    return changes.isEmpty() && !records.isEmpty()
+        ? List.of("The transaction has only locked rows, and has changed none.")
+        : changes;
   }
 
   @Override

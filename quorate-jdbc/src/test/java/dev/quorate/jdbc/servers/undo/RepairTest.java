@@ -68,6 +68,16 @@ final class RepairTest extends EngineTest {
   }
 
   @Test
+  void transactionWithOnlyLocksHasADescription() throws SQLException {
+    createStock();
+    assertThat(repair.describeChanges(transaction.getId())).isEmpty();
+    wrapped.execute(transaction, "SELECT quantity FROM stock WHERE id = 1 FOR UPDATE");
+
+    assertThat(repair.describeChanges(transaction.getId()))
+        .containsExactly("The transaction has only locked rows, and has changed none.");
+  }
+
+  @Test
   void conflictShowsStoredRowAndTheValueThatRepairsIt() throws SQLException {
     createStock();
     wrapped.execute(

@@ -86,6 +86,27 @@ public final class MarkerWitness {
     }
   }
 
+  /** Logs a warning and returns true if a snapshot of the data volume includes the witness file. */
+  public boolean reportSharedVolume() {
+    try {
+      if (witnessDirectory != null
+          && Files.isDirectory(witnessDirectory)
+          && Files.getAttribute(witnessDirectory, "unix:dev")
+              .equals(Files.getAttribute(directory.root(), "unix:dev"))) {
+        LOGGER.warn(
+            "{} is on the volume of {}, so the node cannot detect a restore of that volume from a"
+                + " snapshot. Mount another volume at one of them, or empty the data directory"
+                + " after such a restore",
+            witnessDirectory,
+            directory.root());
+        return true;
+      }
+    } catch (IOException exception) {
+      reportFailure(exception);
+    }
+    return false;
+  }
+
   private @Nullable Path findFile(long markerNumber) {
     byte[] rootName = directory.root().toAbsolutePath().normalize().toString().getBytes(UTF_8);
     return witnessDirectory == null

@@ -120,6 +120,7 @@ public final class NodeStorage implements AutoCloseable {
         RecoveredLog log =
             LogRecovery.recoverLog(directory, identity.logId(), settings.snapshotChunkBytes());
         witness.recordMarker(log.state().marker());
+        var _ = witness.reportSharedVolume();
         Lifecycle lifecycle = new Lifecycle(path, onFailure);
         OpenStorage storage =
             OpenStorage.startComponents(directory, log, witness, settings, background, lifecycle);
