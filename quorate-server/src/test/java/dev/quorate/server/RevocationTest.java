@@ -53,6 +53,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationTest {
   @TempDir Path directory;
@@ -190,6 +191,37 @@ class RevocationTest {
       // The node acknowledges a message once it has handled it.
       assertThatNoException().isThrownBy(peer::readFrame);
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nodeThatReachesNoHolderOfARevocationRefusesTheRevokedPeer() throws IOException {
+    Path nodeCertificate = directory.resolve("certificates/node-2.pem");
+    cluster.stopNode(3);
+    assertThatIOException().isThrownBy(() -> revokeCertificate(nodeCertificate, Duration.ZERO));
+    cluster.killNode(2);
+    cluster.killNode(1);
+    cluster.startNode(3);
+
+    try (RawConnection peer = connectPeerToNode3(2)) {
+      assertThatIOException().isThrownBy(peer::readFrame);
+    }
+  }
+
+  /** Node 3 has the same input as if nothing had been revoked. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void forcedRecoveryKeepsARevocationThatItsSurvivorHasMissed() throws Exception {
+    cluster.stopNode(3);
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    cluster.killNode(2);
+    cluster.killNode(1);
+    new OfflineRecovery(cluster.getConfig(3), NodeEnvironment.SYSTEM.disk())
+        .recoverGroups(List.of(0), Map.of());
+    cluster.startNode(3);
+    await().atMost(TIMEOUT).until(() -> sendHello(3, operator).getRefusal().isEmpty());
+
+    assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
   }
 
   /** So a leader cannot get a vote or a commit from a quorum without learning the revocation. */

@@ -291,6 +291,46 @@ class ForcedRecoveryTest {
         .allMatch(leader -> leader.getStatus().appliedIndex() >= position.index());
   }
 
+  /** See journal/decisions/consensus/limits-of-recovery.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oldMajorityElectsNoLeaderAfterAForcedRecovery() {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(1, 3);
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    cluster.getInvariants().expectLoss();
+    cluster.getNode(3).forceRecovery();
+
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::start);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void survivorOfAnAbandonedRecoveryElectsNoLeader() {
+    SimulatedCluster cluster = recoverAfterAbandonedRecovery(1, -1_000);
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::kill);
+
+    cluster.getNode(3).start();
+    cluster.runFor(5_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void laterRecoveryHasAHigherTermThanOneWithAFastClock() {
+    SimulatedCluster cluster = recoverAfterAbandonedRecovery(1, 3_600_000);
+    long laterTerm = cluster.waitForLeader().getStatus().term();
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::kill);
+    cluster.runFor(100);
+
+    cluster.getNode(3).start();
+
+    assertThat(laterTerm).isGreaterThan(cluster.waitForLeader().getStatus().term());
+  }
+
   /** Recovers on node 3, which stays down, and then on node 1, which node 2 joins as a voter. */
   private static SimulatedCluster recoverAfterAbandonedRecovery(long seed, long clockErrorMs) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);

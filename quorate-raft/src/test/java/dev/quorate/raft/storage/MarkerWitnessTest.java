@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore that preserves every file identity, as that of a volume snapshot does. */
 class MarkerWitnessTest {
@@ -144,19 +143,6 @@ class MarkerWitnessTest {
     assertThat(
             new MarkerWitness(new DataDirectory(new FileSystemDisk(), data), 1).reportSharedVolume())
         .isFalse();
-  }
-
-  /** See journal/decisions/consensus/lost-state-detection.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void snapshotIsDetectedOnAMachineWithoutTheWitnessFile() throws IOException {
-    restartNode();
-    saveSnapshot("snapshot");
-    restartNode();
-    restoreSnapshot("snapshot");
-    Files.move(witnessDirectory, root.resolve("former-witness"));
-
-    assertThat(restartNode()).contains(RecoveryReason.RESTORED_COPY);
   }
 
   private TestNode openNode() throws StorageException {

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens if a database breaks an assumption of docs/concepts/guarantees.md. */
 @EnumSource(value = Engine.class, names = "SQLITE")
@@ -27,6 +28,24 @@ final class DatabaseAssumptionTest extends EngineTest {
     wrapped.rollBack(transaction);
 
     assertThat(database.queryRows("SELECT * FROM stock WHERE id = 1")).containsExactly("1,10,7");
+  }
+
+  /** See journal/bugs/jdbc/operator2-02-restore-in-place.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void tableThatIsRestoredWithoutTheCheckpointRefusesWrites() throws SQLException {
+    createStock();
+    GlobalTransaction earlier = wrapped.beginTransaction();
+    wrapped.execute(earlier, UPDATE_SQL);
+    earlier.commit();
+    wrapped.waitUntilSettled();
+
+    database.execute("DROP TABLE stock");
+    createStock();
+
+    try (GlobalTransaction later = wrapped.beginTransaction()) {
+      assertThatThrownBy(() -> wrapped.execute(later, UPDATE_SQL));
+    }
   }
 
   @Test

@@ -44,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes and orders reach only the bound database, and the bound schema in it. */
 final class DatabaseMoveTest {
@@ -403,6 +404,27 @@ final class DatabaseMoveTest {
       WrappedDatabase.createWait()
           .ignoreExceptions()
           .untilAsserted(() -> monitor.checkDatabase(null));
+    }
+  }
+
+  /** See journal/bugs/reads/k10-durability-checked-once.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void disconnectedStandbyWithoutSlotIsReported() throws Exception {
+    try (ServerPair servers = new ServerPair(Engine.POSTGRESQL);
+        Connection connection = DriverManager.getConnection(servers.primaryUrl)) {
+      servers.promoteStandby();
+      WrappedDatabase.createWait()
+          .until(
+              () ->
+                  Queries.queryStrings(connection, "SELECT pid FROM pg_stat_replication")
+                      .isEmpty());
+
+      assertThat(
+              Dialects.findProvider(connection.getMetaData())
+                  .getServerInspector()
+                  .findFailoverRisk(connection))
+          .isNotEmpty();
     }
   }
 
