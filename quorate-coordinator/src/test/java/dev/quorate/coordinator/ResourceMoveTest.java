@@ -481,7 +481,8 @@ class ResourceMoveTest {
     cluster.unreachableGroupIds = Set.of();
     cluster.runFor(3_000);
 
-    assertThat(cluster.getGroup(2).coordinator.getStatistics().resources().getFirst().backlogCount())
+    assertThat(
+            cluster.getGroup(2).coordinator.getStatistics().resources().getFirst().backlogCount())
         .isOne();
     assertThat(cluster.getGroup(0).coordinator.getStatistics().resolvingTransactionCount())
         .isZero();

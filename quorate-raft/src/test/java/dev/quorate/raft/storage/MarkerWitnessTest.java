@@ -141,7 +141,8 @@ class MarkerWitnessTest {
 
     assertThat(new MarkerWitness(new DataDirectory(disk, data), 1).reportSharedVolume()).isTrue();
     assertThat(
-            new MarkerWitness(new DataDirectory(new FileSystemDisk(), data), 1).reportSharedVolume())
+            new MarkerWitness(new DataDirectory(new FileSystemDisk(), data), 1)
+                .reportSharedVolume())
         .isFalse();
   }
 
