@@ -41,6 +41,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Replicating at once only to the fastest quorum](decisions/consensus/fastest-quorum.md) (superseded)
 - [The switch to format version 4](decisions/consensus/format-switch.md)
 - [Group time](decisions/consensus/group-time.md)
+- [What no recovery or failover can detect](decisions/consensus/limits-of-recovery.md)
 - [Telling a crash from lost state](decisions/consensus/lost-state-detection.md)
 - [Needless elections in overload](decisions/consensus/needless-elections.md)
 - [Recovery of a replica that lost state](decisions/consensus/recovery-by-incarnation.md)

@@ -18,14 +18,14 @@ bin/quorate simulate --combined --seed N --trace | grep Note  # the commands, cl
 
 With the fixes, seeds 11,001 to 14,000 passed just before e8fc7e19, and seeds 201,001 to 203,000 at b52d08cb. Two further batches reached their time limits on a busy machine, without a failure or a count.
 
-## Open failures
+## The failures of 20,000 seeds
 
-At 3e7113e6, all 20,000 default seeds from 49100001 passed. Of the 20,000 combined seeds from 49000001, 19,998 passed, with 544,301 faults. Both failures leave a resource unusable, and neither broke a safety invariant. `SimulationTest` has them as expected failures, and no fix was tried.
+At 3e7113e6, all 20,000 default seeds from 49100001 passed. Of the 20,000 combined seeds from 49000001, 19,998 passed, with 544,301 faults. Both failures leave a resource unusable, and neither broke a safety invariant. Both are fixed ([49005338](../bugs/operations/simulator-04-repeated-installation-is-behind-its-database.md), [49018589](../bugs/operations/simulator-05-term-of-a-reused-epoch.md)), and `SimulationTest` runs them.
 
 | Seed | What the trace shows |
 |---|---|
-| 49005338 | The backup interrupts a move. After the restore and the recovery, the new owner refuses the database as "ahead of the group's log", and `resources move` never finishes. The error advises a rebind, which was not tried |
-| 49018589 | After the repair and a further move, one instance keeps asking a former owner, and finds no leader for that group. The cause is not known |
+| 49005338 | The backup interrupts a move. After the restore and the recovery, the new owner refuses the database as "ahead of the group's log", and `resources move` never finishes. |
+| 49018589 | After the repair and a further move, one instance keeps asking a former owner, and finds no leader for that group. |
 
 ## Removed fixes
 

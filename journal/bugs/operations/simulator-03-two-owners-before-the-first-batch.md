@@ -16,9 +16,9 @@ In another run, A served an outdated copy after it had lost a move to B and back
 | **A asks all groups at the first claim, and waits up to 5 s** | Chosen. If the owner of a later epoch answers, A drops its copy and redirects. Any other later epoch refuses the claim, and the status asks for `resources move` |
 | The same, and A always refuses | Tried first. `LostMoveTest.moveThatNoInstanceHasUsedDoesNotReplaceALaterOne` showed that this needs an operator where none was needed |
 
-**What remains.** B must be silent for those 5 s, and must have granted a lock without ever applying a batch. Its later commits fail on A's checkpoint.
+**What remained,** until [the timeout was removed](silent-new-owner-shares-locks.md): B must be silent for those 5 s, and must have granted a lock without ever applying a batch. Its later commits fail on A's checkpoint.
 
-**Tests.** `ResourceMoveTest.recoveredSourceFollowsAMoveThatTheDatabaseHasNotStored` and `recoveredGroupServesWhileAnotherStaysDown`.
+**Tests.** `ResourceMoveTest.recoveredSourceFollowsAMoveThatTheDatabaseHasNotStored`.
 
 **Cost.** Three additive fields between groups, used from format version 5. After a forced recovery, a resource's first claim takes one round trip to all groups, or 5 s if one is down.
 So does the first claim of a new resource in a group that was ever recovered.

@@ -50,13 +50,13 @@ Take the two histories: A and B commit while C is down, and B is restored; or B 
 The file is named after the data directory's path, and has the log id and the lock file's identity, so a copy or a new format at that path is no evidence. Its directory has no setting: `quorate recover groups` must find
 the same file without the service's environment, or the next start would detect the restore and void the recovery. `/var/tmp` was rejected, because `PrivateTmp` empties it at each stop.
 The cost is one unsynced write of 32 bytes per second, on a background thread. An embedded node has no witness file.
-The Helm chart has none either: it would need a second claim, and the claim templates of an existing StatefulSet cannot change.
+The Helm chart [got a second claim for it later](../../bugs/operations/chart-lacks-witness-volume.md).
 
 A model then started the nodes once on snapshots and mounted the original volumes again. The snapshots had raised the witness's number, so the intact volumes counted as restored, and needed a forced recovery.
 A restored volume now continues in a new range of marker numbers, and each range has its own file (`MarkerWitnessTest.originalVolumeIsIntactAfterAStartOnItsSnapshot`).
 
 **What provably remains.** If B's machine keeps nothing from after the snapshot, and no reachable process does, then every input is equal in both histories. A protocol that serves in the second one loses the commit in the first.
-That covers the restore of a whole machine. A new machine or pod is the same case unless its devices are identified, and so is a snapshot from the last second in which the node wrote.
+That covers the restore of a whole machine. A new machine is the same case unless its devices are identified, and so is a snapshot from the last second in which the node wrote.
 
 ## Torn tail or damage
 
