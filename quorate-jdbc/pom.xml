@@ -14,8 +14,8 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <!-- One test JVM per 4 processors, and at least one. Each starts its own database servers. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Each test JVM starts its own database servers. -->
+    <forkCount>4</forkCount>
     <!-- CI runs these tests in a second build. -->
     <skipJdbcTests>false</skipJdbcTests>
     <skipTests>${skipJdbcTests}</skipTests>

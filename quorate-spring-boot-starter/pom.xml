@@ -21,7 +21,7 @@
     <kotlin.compiler.daemon>false</kotlin.compiler.daemon>
     <kotlin.version>2.4.21</kotlin.version>
     <logback.version>1.5.34</logback.version>
-    <forkCount>0.125C</forkCount>
+    <forkCount>2</forkCount>
   </properties>
 
   <dependencyManagement>
