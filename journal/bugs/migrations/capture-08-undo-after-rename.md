@@ -6,7 +6,7 @@
 
 **Fix.** It also stores each column's `ColumnIdentity`; see [column-identities](../../decisions/migrations/column-identities.md).
 
-A reservation had no identity at first, so its undo added to the new column. It now has one too. That alone fixed only SQLite: on a server, phase two used its cached definition, which it verified only for tables with row images. It now verifies those of reservations once for each batch. A table has none: an online migration or the restore of a dump replaces a table by a copy that must get the undo, and its catalog looks the same as after a wrong replacement.
+A reservation had no identity at first, so its undo added to the new column. It now has one too. That alone fixed only SQLite: on a server, phase two used its cached definition, which it verified only for tables with row images. It now verifies those of reservations once for each batch. A table has none: an online migration or the restore of a dump replaces a table by a copy that must get the undo, and its catalog looks the same as after a wrong replacement. `RecordedDefinitionTest#undoDoesNotWriteANewTableWithTheSameColumns` is expected to fail.
 
 **Test.** `RecordedDefinitionTest` and `ReplacedCounterTest`.
 

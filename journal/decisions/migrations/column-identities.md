@@ -8,7 +8,7 @@ Status: current.
 |---|---|
 | A hash of the whole definition | Rejected: every added column would park the pending undos |
 | PostgreSQL's `attnum` alone | Rejected: the restore of a dump renumbers the columns after a dropped one |
-| **The number and the position of each recorded column, and a hash of its enum labels** | Chosen. New columns and labels at the end leave them unchanged |
+| **The number and the position of each recorded column, and a hash of its enum labels in their sort order** | Chosen. New columns and labels at the end leave them unchanged |
 | The age of the enum's catalog rows, compared at the undo | Rejected: a conflict report rewrites the record, and with it the age to compare with |
 
 MariaDB, MySQL and SQLite have only the position. There, adding `legacy_price` before `price` gives the same catalog as renaming `price` and adding it again. So both are conflicts, and a column with `AFTER` or `FIRST`

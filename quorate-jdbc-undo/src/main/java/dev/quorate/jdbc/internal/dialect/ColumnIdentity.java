@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.dialect;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,7 @@ public final class ColumnIdentity {
   private final int number;
   private final int position;
   private final List<String> enumLabels;
+  private final List<String> sortedEnumLabels;
 
   /** The names of all columns of the table, in their order. It is empty on PostgreSQL. */
   private final List<String> columnNames;
@@ -32,22 +34,26 @@ public final class ColumnIdentity {
    * @param number PostgreSQL's {@code attnum}, which also counts dropped columns; elsewhere {@code
    *     position}
    * @param enumLabels those of a PostgreSQL enum type, in the order of their creation
+   * @param sortedEnumLabels the same in their sort order, which the restore of a dump keeps
    */
-  public ColumnIdentity(int number, int position, List<String> enumLabels) {
+  public ColumnIdentity(
+      int number, int position, List<String> enumLabels, List<String> sortedEnumLabels) {
     this.number = number;
     this.position = position;
     this.enumLabels = List.copyOf(enumLabels);
+    this.sortedEnumLabels = List.copyOf(sortedEnumLabels);
     columnNames = List.of();
     text =
         number
             + (number == position ? "" : "/" + position)
-            + (enumLabels.isEmpty() ? "" : ":" + formatLabels(enumLabels));
+            + (enumLabels.isEmpty() ? "" : ":" + formatLabels(sortedEnumLabels));
   }
 
   private ColumnIdentity(List<String> columnNames, int index) {
     number = index + 1;
     position = number;
     enumLabels = List.of();
+    sortedEnumLabels = List.of();
     this.columnNames = columnNames;
     text =
         position + "/" + hashName(columnNames, index - 1) + "/" + hashName(columnNames, index + 1);
@@ -134,8 +140,10 @@ public final class ColumnIdentity {
       return true;
     }
     int labelCount = Integer.parseInt(parts[1]);
-    return labelCount <= enumLabels.size()
-        && recordedText.endsWith(":" + formatLabels(enumLabels.subList(0, labelCount)));
+    Set<String> oldestLabels =
+        Set.copyOf(enumLabels.subList(0, Math.min(labelCount, enumLabels.size())));
+    return recordedText.endsWith(
+        ":" + formatLabels(sortedEnumLabels.stream().filter(oldestLabels::contains).toList()));
   }
 
   /** The hash codes of lists and strings are specified, and so equal in every process. */

@@ -63,6 +63,22 @@ final class RecordedDefinitionTest extends EngineTest {
     assertThatCode(wrapped::waitUntilSettled).doesNotThrowAnyException();
   }
 
+  /** The catalog equals that after an online schema change, whose copy must get the undo. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoDoesNotWriteANewTableWithTheSameColumns() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "One server suffices");
+    createStock();
+
+    rollBackAfterDdl(
+        "DELETE FROM stock WHERE id = 1",
+        "ALTER TABLE stock RENAME TO former_stock",
+        "CREATE TABLE stock (LIKE former_stock INCLUDING ALL)");
+    wrapped.waitUntilSettled();
+
+    assertThat(database.queryRows("SELECT id FROM stock")).isEmpty();
+  }
+
   @Test
   void droppedAndAddedColumnIsAConflict() throws SQLException {
     database.execute(
@@ -122,6 +138,34 @@ final class RecordedDefinitionTest extends EngineTest {
         deleteSql,
         "ALTER TYPE state RENAME VALUE 'closed' TO 'resolved'",
         "ALTER TYPE state ADD VALUE 'closed'");
+
+    assertThat(wrapped.waitForConflict()).contains("An enum value of state");
+  }
+
+  /** The restore of a dump creates the values in their sort order. */
+  @Test
+  void recreatedEnumIsCompatibleAndSwappedLabelsAreAConflict() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has enum types");
+    database.execute(
+        "CREATE TYPE state AS ENUM ('open', 'closed')",
+        "ALTER TYPE state ADD VALUE 'new' BEFORE 'open'",
+        "CREATE TABLE ticket (id INT PRIMARY KEY, state state)",
+        "INSERT INTO ticket VALUES (1, 'closed')");
+    String deleteSql = "DELETE FROM ticket WHERE id = 1";
+
+    rollBackAfterDdl(
+        deleteSql,
+        "ALTER TABLE ticket ALTER state TYPE text",
+        "DROP TYPE state",
+        "CREATE TYPE state AS ENUM ('new', 'open', 'closed')",
+        "ALTER TABLE ticket ALTER state TYPE state USING state::state");
+    wrapped.waitUntilSettled();
+    assertThat(database.queryRows("SELECT state FROM ticket")).containsExactly("closed");
+    rollBackAfterDdl(
+        deleteSql,
+        "ALTER TYPE state RENAME VALUE 'open' TO 'former'",
+        "ALTER TYPE state RENAME VALUE 'closed' TO 'open'",
+        "ALTER TYPE state RENAME VALUE 'former' TO 'closed'");
 
     assertThat(wrapped.waitForConflict()).contains("An enum value of state");
   }

@@ -83,6 +83,8 @@ final class PostgresqlCatalog {
         FROM resolved JOIN pg_type ON oid = type_id AND typtype = 'd')
       SELECT a.attname, a.attnum, ARRAY(SELECT CAST(enumlabel AS text) FROM pg_enum
           WHERE enumtypid IN (t.oid, element_base.oid) ORDER BY oid) AS enum_labels,
+        ARRAY(SELECT CAST(enumlabel AS text) FROM pg_enum
+          WHERE enumtypid IN (t.oid, element_base.oid) ORDER BY enumsortorder) AS sorted_enum_labels,
         a.attnotnull, a.attgenerated <> '' AS is_generated,
         a.atthasdef OR a.attidentity <> '' OR declared.typdefault IS NOT NULL AS has_default,
         a.attidentity <> '' OR pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\\([^()]*\\)$'
@@ -267,7 +269,8 @@ final class PostgresqlCatalog {
       String typeName,
       @Nullable Comparison comparison,
       int number,
-      List<String> enumLabels) {}
+      List<String> enumLabels,
+      List<String> sortedEnumLabels) {}
 
   private record IndexPart(
       String indexOid,
@@ -312,7 +315,11 @@ final class PostgresqlCatalog {
     for (Attribute attribute : readAttributes(connection, oid)) {
       identities.put(
           attribute.column.name(),
-          new ColumnIdentity(attribute.number, identities.size() + 1, attribute.enumLabels));
+          new ColumnIdentity(
+              attribute.number,
+              identities.size() + 1,
+              attribute.enumLabels,
+              attribute.sortedEnumLabels));
       typeNames.put(attribute.column.name(), attribute.typeName);
       columns.put(attribute.column.name(), attribute.column);
       if (attribute.comparison != null) {
@@ -460,7 +467,8 @@ final class PostgresqlCatalog {
         type.name(),
         PostgresqlCodecs.findComparison(type, codec),
         row.getInt("attnum"),
-        List.of((String[]) row.getArray("enum_labels").getArray()));
+        List.of((String[]) row.getArray("enum_labels").getArray()),
+        List.of((String[]) row.getArray("sorted_enum_labels").getArray()));
   }
 
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)
