@@ -4,6 +4,6 @@
 
 **Cause.** The event triggers lacked `ENABLE ALWAYS`, and a failed match of the statement's text permitted it.
 
-**Fix.** The triggers of both guards always fire. Comments are removed before the match, and a failed match checks all tables. `DETACH PARTITION` still passes the guard.
+**Fix.** The triggers of both guards always fire. Comments are removed before the match, and a failed match checks all tables. `DETACH PARTITION` [still passes](ddl-guard-misses-indirect-call.md) the guard.
 
 **Test.** `PostgresqlGuardTest`.

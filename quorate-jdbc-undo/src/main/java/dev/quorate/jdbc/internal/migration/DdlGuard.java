@@ -137,7 +137,8 @@ public final class DdlGuard {
 
   /**
    * Lists the tables that the command changes without locking them: those that use a replaced
-   * function directly, a renamed enum value or a changed domain, and those of a renamed schema.
+   * function, also through others, a renamed enum value or a changed domain, and those of a renamed
+   * schema.
    */
   private static final String LIST_DEPENDENT_TABLES_SQL =
       """
@@ -153,6 +154,15 @@ public final class DdlGuard {
             WHERE n.oid = ANY (object_ids) AND former ->> 0 <> nspname;
           RETURN;
         ELSIF command_name IN ('CREATE FUNCTION', 'ALTER FUNCTION') THEN
+          IF command_name = 'ALTER FUNCTION' OR current_query() ~* 'or\\s+replace' THEN
+            object_ids := ARRAY(WITH RECURSIVE called AS (SELECT oid, proname FROM pg_proc WHERE oid = ANY (object_ids)
+                UNION SELECT caller.oid, caller.proname FROM called JOIN pg_proc caller ON caller.oid >= 16384 AND (
+                  (strpos(lower(caller.prosrc), lower(called.proname)) > 0
+                    AND caller.prosrc ~* concat('\\m', regexp_replace(called.proname, '\\W', '.', 'g'), '"?\\s*\\('))
+                  OR (caller.prosrc = '' AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass
+                    AND objid = caller.oid AND refclassid = classid AND refobjid = called.oid))))
+              SELECT oid FROM called);
+          END IF;
           table_ids := ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgfoid = ANY (object_ids) AND tgname <> 'quorate_write_guard'
             UNION SELECT coalesce(conrelid, indrelid) FROM pg_depend
               LEFT JOIN pg_constraint k ON classid = 'pg_constraint'::regclass AND k.oid = objid
@@ -176,7 +186,8 @@ public final class DdlGuard {
    * The end of a command is checked while it holds its table locks, so no record can follow the
    * check. The wait lets phase two delete the records of committed transactions. A concurrent index
    * commits before its end, so it is checked at its start, against all tables if the statement's
-   * text does not show which one it indexes.
+   * text does not show which one it indexes. The restore of a dump, which has pg_dump's settings
+   * and format, creates keys and triggers after it has loaded the records.
    */
   private static final String CHECK_DDL_SQL =
       """
@@ -191,6 +202,10 @@ public final class DdlGuard {
         changed record;
       BEGIN
         IF current_setting('quorate.guard', true) = 'off' OR TG_TAG IN ('GRANT', 'REVOKE', 'COMMENT', 'REINDEX') THEN
+          RETURN;
+        ELSIF TG_EVENT <> 'sql_drop' AND current_setting('check_function_bodies') = 'off' AND current_setting('row_security') = 'off'
+            AND (TG_TAG IN ('CREATE INDEX', 'CREATE TRIGGER', 'CREATE RULE')
+              OR (TG_TAG = 'ALTER TABLE' AND current_query() ~ '\\n    ADD CONSTRAINT ')) THEN
           RETURN;
         ELSIF TG_EVENT = 'ddl_command_start' THEN
           IF former_tables IS NULL AND starts_with(TG_TAG, 'ALTER ') THEN

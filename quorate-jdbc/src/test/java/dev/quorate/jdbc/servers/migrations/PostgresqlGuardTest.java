@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The DDL guard, which {@code wrap} has installed, and the write guard, as a plain account meets
@@ -116,6 +117,58 @@ final class PostgresqlGuardTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void detachmentOfWrittenPartitionIsRejected() throws SQLException {
+    GlobalTransaction transaction = writeTables();
+    outsideConnection.setAutoCommit(false);
+
+    try {
+      assertThatThrownBy(
+              () -> executeSql(outsideConnection, "ALTER TABLE event DETACH PARTITION event_1"))
+          .hasMessageContaining(DDL_REFUSAL);
+    } finally {
+      outsideConnection.rollback();
+      wrapped.rollBack(transaction);
+    }
+  }
+
+  @Test
+  void replacementOfIndirectlyCalledFunctionIsRejected() throws SQLException {
+    String sql = "CREATE OR REPLACE FUNCTION get_limit() RETURNS INT IMMUTABLE RETURN ";
+    database.execute(
+        sql + 99,
+        "CREATE FUNCTION get_maximum() RETURNS INT IMMUTABLE LANGUAGE sql AS 'SELECT get_limit()'",
+        "CREATE FUNCTION is_valid(quantity INT) RETURNS BOOLEAN IMMUTABLE RETURN quantity < get_maximum()",
+        "ALTER TABLE stock ADD CHECK (is_valid(quantity))");
+    GlobalTransaction transaction = writeTables();
+
+    try (Connection superuser = DriverManager.getConnection(database.getUrl())) {
+      assertThatThrownBy(() -> executeSql(superuser, sql + 9)).hasMessageContaining(DDL_REFUSAL);
+      executeSql(superuser, sql.replace("get_limit", "get_lim") + 9);
+    }
+
+    rollBackAndVerify(transaction);
+  }
+
+  /** A dump loads the undo records before it creates the keys and triggers. */
+  @Test
+  void restoreOfDumpMayAddConstraints() throws SQLException {
+    GlobalTransaction transaction = writeTables();
+    executeSql(outsideConnection, "SET check_function_bodies = false");
+    String uniqueSql = "ALTER TABLE ONLY stock\n    ADD CONSTRAINT by_depot UNIQUE (depot)";
+    assertThatThrownBy(() -> executeSql(outsideConnection, uniqueSql))
+        .hasMessageContaining(DDL_REFUSAL);
+
+    executeSql(outsideConnection, "SET row_security = off");
+    executeSql(outsideConnection, uniqueSql);
+    executeSql(outsideConnection, "CREATE UNIQUE INDEX ON stock (id, depot)");
+    assertThatThrownBy(() -> executeSql(outsideConnection, "ALTER TABLE stock DROP quantity"))
+        .hasMessageContaining(DDL_REFUSAL);
+
+    rollBackAndVerify(transaction);
+  }
+
+  @Test
   void additiveAndUnrelatedDdlPasses() throws SQLException {
     GlobalTransaction transaction = writeTables();
 
@@ -128,6 +181,8 @@ final class PostgresqlGuardTest {
             "ALTER TABLE region DROP stock",
             "CREATE TABLE event_2 PARTITION OF event FOR VALUES FROM (10) TO (20)",
             "DROP TABLE event_2",
+            "CREATE TABLE event_3 PARTITION OF event FOR VALUES FROM (20) TO (30)",
+            "ALTER TABLE event DETACH PARTITION event_3",
             "CREATE TEMPORARY TABLE stock (id INT); DROP TABLE pg_temp.stock",
             "GRANT SELECT (quantity) ON stock TO PUBLIC")) {
       executeSql(outsideConnection, sql);
