@@ -14,6 +14,7 @@ Lookups were cached for speed, and the count of written rows misses those writes
 Each statement of a branch locks its relations and compares a fingerprint of all functions, views and policies. A verdict is
 cached only for one fingerprint. A transaction that has called a function compares again before its commit. PostgreSQL cannot lock
 a function, so DDL that commits during the statement can still run `dblink_exec` once.
+`ConcurrentCallChangeTest#functionRedefinedAfterLastCheckDoesNotRun` shows that with `nextval`, and is expected to fail.
 
 Cost: a round trip and a catalog query per statement; a single update takes 3 round trips instead of 2. An assertion in the
 statement's own round trip was rejected, because its failure aborts the transaction after any unrelated DDL.

@@ -10,6 +10,8 @@ A backfill without `quorate migrate` still keeps an undone value. No wrapper cod
 
 No exact undo exists. While `quantity = 7` is undecided, `SET depot = quantity` and `SET depot = 7` leave the same rows, but the rollback must give 10 for the first and 7 for the second. An `INSERT ... SELECT` into another table changes nothing that the undo reads. Only the database could stop that writer, by a guard or by the locks of prepared mode. `OutsideMigrationTest#backfillWithoutTheCommandKeepsNoUndoneValue` is expected to fail.
 
+A later model tried a default guard that rejects outside writes only while an undo record exists, which would spare most maintenance jobs. It fails on paper: a job can read the 7, and write it as a constant after the undo has deleted the record. Only blocking the read prevents that, and no product has a trigger for reads.
+
 **Test.** `OutsideMigrationTest#fenceRemainsWhileTheServerRunsAStatementOfTheProgram`.
 
 **Cost.** An unrelated write that begins during the program and outlasts `--timeout` leaves the fence in place.

@@ -8,4 +8,4 @@
 
 **Test.** `MigrationRaceTest#migrationReadsNoSnapshotFromBeforeItsWait`.
 
-**Cost.** A migration cannot have a stricter level, as the manual already said. On PostgreSQL, a single call fails if it raises the level, runs a query and leaves its transaction open.
+**Cost.** A migration cannot have a stricter level, as the manual already said. The fix [broke unsplit scripts](unsplit-script-sets-isolation.md) at first.

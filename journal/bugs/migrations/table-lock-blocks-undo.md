@@ -9,4 +9,4 @@ That alone did not fix the reproduction: a statement inside `/*! ... */` counted
 
 **Test.** `MigrationRaceTest#tableLockWaitsForWriters` and `#versionCommentOfADumpWaitsOnlyForItsTable`.
 
-**Cost.** A migration's `LOCK` waits for the undecided writers of its tables.
+**Cost.** A migration's `LOCK` waits for the undecided writers of its tables. At first it [failed at the timeout](table-lock-fails-beside-long-writer.md).

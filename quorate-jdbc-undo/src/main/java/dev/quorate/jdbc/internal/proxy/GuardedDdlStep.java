@@ -11,6 +11,8 @@ import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.undo.CatalogEffects;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** DDL in an open transaction, behind its {@link MigrationGuard}. */
@@ -53,6 +55,7 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
             effects,
             participant.lockWaitTimeout(),
             participant.resource().getFormatVersion());
+    guard.addOtherResources(holder.getSession().getConnection(), List.of(sql), Set.of());
     guard.awaitCurrentWriters();
     // Under the application's own LOCK TABLES, that wait is final.
     return connection.getMysqlCommandRunner().holdsTableLocks() ? null : guard;

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.IsolationLevels;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.QueryStructure;
 import dev.quorate.jdbc.internal.sql.Scripts;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -65,6 +67,9 @@ public final class MigrationConnection extends JdbcProxy {
 
   private final Duration timeout;
   private final int formatVersion;
+
+  /** The PREPARE statements and assignments of variables, which have the SQL of an EXECUTE. */
+  private final Set<String> dynamicSqlSources = new LinkedHashSet<>();
 
   /** Set during a statement on MariaDB and MySQL, where the lock would commit {@code delegate}. */
   private @Nullable Connection lockConnection;
@@ -200,6 +205,9 @@ public final class MigrationConnection extends JdbcProxy {
     } else if (method.getName().matches("commit|rollback|releaseSavepoint|set.*")) {
       ddlLog = null;
     }
+    if (method.getName().startsWith("prepare")) {
+      arguments = lowerIsolationLevels(arguments);
+    }
     Object result = callDelegate(delegate, method, arguments);
     switch (method.getName()) {
       case "commit", "rollback" -> isRestartable = arguments.size() == 0;
@@ -231,6 +239,17 @@ public final class MigrationConnection extends JdbcProxy {
     return (arguments.size() > 0 && arguments.getValue(0) instanceof String sql) ? sql : null;
   }
 
+  /** {@link #restoreReadCommitted} comes too late for the further statements of the same call. */
+  private Arguments lowerIsolationLevels(Arguments arguments) {
+    String sql = findSql(arguments);
+    return sql != null
+            && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+            && ISOLATION.matcher(sql).find()
+        ? arguments.replaceValue(
+            0, IsolationLevels.replaceWithReadCommitted(sql, dialect.getSyntax()))
+        : arguments;
+  }
+
   /**
    * Runs {@code statement}, whose SQL is {@code texts}, and maintains {@link #ddlLog}.
    *
@@ -248,6 +267,10 @@ public final class MigrationConnection extends JdbcProxy {
       statements.addAll(
           parts.isEmpty() ? List.of(text) : parts.stream().map(SqlFragment::text).toList());
     }
+    statements.stream()
+        .filter(
+            sql -> hasVerb(sql, "PREPARE") || (sql.contains("@") && hasVerb(sql, "SET", "SELECT")))
+        .forEach(dynamicSqlSources::add);
     MigrationDdlLog log = ddlLog;
     ddlLog = null;
     MigrationEffects effects = isNonCreating ? MigrationEffects.NONE : resolveEffects(statements);
@@ -256,8 +279,10 @@ public final class MigrationConnection extends JdbcProxy {
     if (log != null && (isReplayable || effects.kind() != MigrationEffects.Kind.NONE)) {
       if (!log.isComplete()) {
         log = null;
-      } else if (isBlocked(effects)) {
-        replayDdl(log, statements);
+      } else if (isBlocked(statements, effects)) {
+        if (!replayDdl(log, statements)) {
+          effects = resolveEffectsWithoutLocks(statements);
+        }
         log = null;
       }
     }
@@ -326,6 +351,20 @@ public final class MigrationConnection extends JdbcProxy {
     return CatalogEffects.resolveEffects(delegate, dialect, effects);
   }
 
+  private MigrationEffects resolveEffectsWithoutLocks(List<String> statements) throws SQLException {
+    return CatalogEffects.resolveEffects(
+        delegate, dialect, MigrationEffects.findEffects(statements, dialect.getSyntax()));
+  }
+
+  /**
+   * Returns whether {@code statements} wait only because of a LOCK. That invalidates no undo, so
+   * they may run after the timeout.
+   */
+  private boolean waitsOnlyForLock(List<String> statements) throws SQLException {
+    return statements.stream().anyMatch(sql -> hasVerb(sql, "LOCK"))
+        && resolveEffectsWithoutLocks(statements).kind() == MigrationEffects.Kind.NONE;
+  }
+
   private @Nullable String findNonCreatingSql(String text) throws SQLException {
     return Scripts.splitStatements(text, dialect.getSyntax()).size() > 1
         ? null
@@ -333,32 +372,37 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   /** Returns whether the writers that a statement with {@code effects} awaits remain. */
-  private boolean isBlocked(MigrationEffects effects) throws SQLException {
+  private boolean isBlocked(List<String> statements, MigrationEffects effects) throws SQLException {
     if (effects.kind() == MigrationEffects.Kind.NONE || (hasDroppedObject && !hasUndoTable())) {
       return false;
     }
     MigrationGuard guard =
-        createGuard(effects, Collections.min(List.of(timeout, DDL_REPLAY_DELAY)));
+        createGuard(statements, effects, Collections.min(List.of(timeout, DDL_REPLAY_DELAY)));
     return dialect.getSingleWriter().isPresent() ? guard.hasWriters() : !guard.tryLockTransaction();
   }
 
   /**
    * Rolls back the DDL of {@code log}, locks its tables and those of {@code nextStatements}, and
    * runs it again. A failure rolls back the transaction, which could otherwise commit without it.
+   *
+   * @return false if writers remain, for which only a LOCK in {@code nextStatements} has waited
    */
-  private void replayDdl(MigrationDdlLog log, List<String> nextStatements) throws SQLException {
+  private boolean replayDdl(MigrationDdlLog log, List<String> nextStatements) throws SQLException {
     List<String> statements = new ArrayList<>(log.getStatements());
     statements.addAll(nextStatements);
     MigrationEffects effects = resolveEffects(statements);
     for (MigrationEffects.Addition addition : effects.additions()) {
       effects = effects.addDefinitionChange(addition.table());
     }
-    MigrationGuard guard = createGuard(effects, timeout);
+    MigrationGuard guard = createGuard(statements, effects, timeout);
+    boolean isLocked = true;
     try {
       log.rollBackStatements();
       isRestartable = dialect.getSingleWriter().isPresent();
       if (isRestartable) {
         prepareTransaction(effects, /* mayWrite= */ true);
+      } else if (waitsOnlyForLock(nextStatements)) {
+        isLocked = guard.tryLockTransaction();
       } else {
         guard.lockTransaction();
       }
@@ -366,6 +410,7 @@ public final class MigrationConnection extends JdbcProxy {
         runGuarded(
             List.of(sql), resolveEffects(List.of(sql)), () -> Queries.executeSql(delegate, sql));
       }
+      return isLocked;
     } catch (SQLException | RuntimeException failure) {
       try {
         delegate.rollback();
@@ -407,38 +452,70 @@ public final class MigrationConnection extends JdbcProxy {
 
     MigrationGuard guard =
         createGuard(
+            statements,
             readsDiagnostics ? MigrationGuard.avoidCatalogQueries(dialect, effects) : effects,
             timeout);
     isRestartable &= guard.isEmpty() || !isInTransaction;
-    guard.awaitCurrentWriters();
-    if (isUnderTableLocks || guard.isEmpty()) {
-      statement.runStatement();
-    } else if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
-      try (Connection other = requireNonNullElse(recordPool, pool).getConnection()) {
-        other.setAutoCommit(true);
-        lockConnection = other;
-        guard.runUnderSessionLock(other, statement);
-      } finally {
-        lockConnection = null;
+    boolean[] hasStarted = {false};
+    MigrationGuard.GuardedStatement tracked =
+        () -> {
+          hasStarted[0] = true;
+          statement.runStatement();
+        };
+    try {
+      guard.awaitCurrentWriters();
+      if (isUnderTableLocks || guard.isEmpty()) {
+        tracked.runStatement();
+      } else if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
+        try (Connection other = requireNonNullElse(recordPool, pool).getConnection()) {
+          other.setAutoCommit(true);
+          lockConnection = other;
+          guard.runUnderSessionLock(other, tracked);
+        } finally {
+          lockConnection = null;
+        }
+      } else if (controlsLocks && !isInTransaction) {
+        guard.runUnderSessionLock(delegate, tracked);
+      } else {
+        guard.runStatement(isInTransaction, tracked);
       }
-    } else if (controlsLocks && !isInTransaction) {
-      guard.runUnderSessionLock(delegate, statement);
-    } else {
-      guard.runStatement(isInTransaction, statement);
+    } catch (MigrationGuard.WriterTimeoutException failure) {
+      if (hasStarted[0] || !waitsOnlyForLock(statements)) {
+        throw failure;
+      }
+      statement.runStatement();
     }
   }
 
   private MigrationGuard createGuard(MigrationEffects effects, Duration guardTimeout)
       throws SQLException {
     return new MigrationGuard(
-            delegate,
-            requireNonNullElse(recordPool, pool),
-            dialect,
-            this::readRecords,
-            effects,
-            guardTimeout,
-            formatVersion)
-        .omitResources(guardedSchemas);
+        delegate,
+        requireNonNullElse(recordPool, pool),
+        dialect,
+        this::readRecords,
+        effects,
+        guardTimeout,
+        formatVersion);
+  }
+
+  /** Returns a guard that includes the other resources which {@code statements} use. */
+  private MigrationGuard createGuard(
+      List<String> statements, MigrationEffects effects, Duration guardTimeout)
+      throws SQLException {
+    MigrationGuard guard = createGuard(effects, guardTimeout);
+    List<String> sources = new ArrayList<>(statements);
+    if (statements.stream().anyMatch(sql -> hasVerb(sql, "EXECUTE"))) {
+      sources.addAll(dynamicSqlSources);
+    }
+    if (!readsDiagnostics(statements)) {
+      guard.addOtherResources(delegate, sources, guardedSchemas);
+    } else if (!guard.isEmpty()) {
+      try (Connection other = pool.getConnection()) {
+        guard.addOtherResources(other, sources, guardedSchemas);
+      }
+    }
+    return guard;
   }
 
   /** DDL only stores its calls, unless it creates a table from a query. */
@@ -607,6 +684,9 @@ public final class MigrationConnection extends JdbcProxy {
     @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
         throws SQLException {
       String name = method.getName();
+      if (name.startsWith("execute") || name.equals("addBatch")) {
+        arguments = lowerIsolationLevels(arguments);
+      }
       String sql = preparedSql != null ? preparedSql : findSql(arguments);
       if (name.equals("getConnection")) {
         return connectionProxy;

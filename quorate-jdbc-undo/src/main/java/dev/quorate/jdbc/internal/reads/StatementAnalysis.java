@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.reads.QueryBinder.SourceRead;
 import dev.quorate.jdbc.internal.reads.ReadPlan.Reads;
 import dev.quorate.jdbc.internal.sql.ColumnUses;
+import dev.quorate.jdbc.internal.sql.DynamicSql;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement;
@@ -164,6 +165,9 @@ final class StatementAnalysis {
     boolean isUnsupported = statement instanceof Unsupported;
     if (effects.isDynamic() || (isUnsupported && !SqlEffects.hasOnlyKnownVerbs(sql, syntax))) {
       indirectAccess.addUnknownAccess("the statement", isUnsupported);
+      for (String body : DynamicSql.listBlockBodies(sql, syntax)) {
+        addOtherResourceReads(body, syntax);
+      }
     }
     for (RelationName name : effects.writtenRelations()) {
       for (Table table : resolver.resolveTables(name, List.of())) {
@@ -204,6 +208,25 @@ final class StatementAnalysis {
       findColumnUsage(binder);
       returnsOnlyTableRows = binder.getReads().stream().anyMatch(StatementAnalysis::isInEveryRow);
     }
+  }
+
+  /** An unknown access covers only the tables of this resource. */
+  private void addOtherResourceReads(String body, SqlSyntax syntax) throws SQLException {
+    SqlEffects effects;
+    try {
+      effects = SqlEffects.findEffects(body, syntax);
+    } catch (SQLException otherLanguage) {
+      return;
+    }
+    Dependencies bodyReads = new Dependencies();
+    IndirectAccess access = new IndirectAccess(resolver, bodyReads, new Dependencies());
+    for (RelationName name : effects.readRelations()) {
+      access.addRead(name, List.of());
+    }
+    access.addCalls(body, effects, List.of(), /* collectsWrites= */ false);
+    bodyReads.getReads().stream()
+        .filter(read -> read.table().getPolicy().belongsToOtherResource())
+        .forEach(others::addRead);
   }
 
   private static boolean isInEveryRow(SourceRead source) {

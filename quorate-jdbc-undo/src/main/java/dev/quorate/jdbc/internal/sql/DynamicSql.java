@@ -37,6 +37,25 @@ public final class DynamicSql {
                         && tokens.isKeyword(index, "DO")));
   }
 
+  /** Returns the code of PostgreSQL's {@code DO}, and nothing for another statement. */
+  public static List<String> listBlockBodies(String sql, SqlSyntax syntax) throws SQLException {
+    List<String> bodies = new ArrayList<>(0);
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    if (tokens.isKeyword(0, "DO") && syntax.hasFeature(SqlSyntax.Feature.DOLLAR_QUOTES)) {
+      for (int index = 1; index < tokens.size(); index++) {
+        Token token = tokens.getToken(index);
+        String source = sql.substring(token.startOffset(), token.endOffset());
+        if (token.type() == Token.Type.STRING) {
+          bodies.add(token.text());
+        } else if (token.type() == Token.Type.OPAQUE_LITERAL && source.startsWith("$")) {
+          int delimiterLength = source.indexOf('$', 1) + 1;
+          bodies.add(source.substring(delimiterLength, source.length() - delimiterLength));
+        }
+      }
+    }
+    return bodies;
+  }
+
   /** Adds the literals of {@code code}, or all of it if it is in another language than SQL. */
   public void addLiterals(String code, SqlSyntax syntax) {
     String text = SqlEffects.removeProse(code, syntax);

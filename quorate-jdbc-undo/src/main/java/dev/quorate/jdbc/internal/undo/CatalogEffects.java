@@ -71,7 +71,7 @@ public final class CatalogEffects {
           AND EXISTS (SELECT 1 FROM information_schema.routines WHERE INSTR(LOWER(action_statement), LOWER(routine_name)) > 0))
       """;
 
-  private static final String READABLE_TABLE_SQL =
+  static final String READABLE_TABLE_SQL =
       """
       SELECT 1 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ?

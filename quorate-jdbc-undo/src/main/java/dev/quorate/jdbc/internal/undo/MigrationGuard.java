@@ -59,13 +59,30 @@ public final class MigrationGuard {
 
   private static final long POLL_INTERVAL_MS = 20;
 
+  /**
+   * Has a row if a function of this name may read a table. That excludes those of an extension that
+   * are immutable, also in the steps of an aggregate, or are compiled and overload a built-in one.
+   */
+  private static final String READING_FUNCTION_SQL =
+      """
+      SELECT 1 FROM pg_catalog.pg_proc p LEFT JOIN pg_catalog.pg_aggregate ON aggfnoid = p.oid
+      WHERE proname = CAST(? AS name) AND pronamespace <> CAST('pg_catalog' AS regnamespace) AND NOT (
+        EXISTS (SELECT FROM pg_catalog.pg_depend
+          WHERE classid = CAST('pg_catalog.pg_proc' AS regclass) AND objid = p.oid AND deptype = 'e')
+        AND (NOT EXISTS (SELECT FROM pg_catalog.pg_proc step
+            WHERE step.oid IN (p.oid, aggtransfn, aggfinalfn) AND step.provolatile <> 'i')
+          OR (probin IS NOT NULL AND EXISTS (SELECT FROM pg_catalog.pg_proc builtin
+            WHERE builtin.proname = p.proname AND builtin.pronamespace = CAST('pg_catalog' AS regnamespace)))))
+      """;
+
   /** The guarded statement. */
   @FunctionalInterface
   public interface GuardedStatement {
     void runStatement() throws SQLException;
   }
 
-  private static final class WriterTimeoutException extends SQLTransientException {
+  /** Writers have remained at the timeout. */
+  public static final class WriterTimeoutException extends SQLTransientException {
     private static final long serialVersionUID = 1;
 
     WriterTimeoutException(String message) {
@@ -81,9 +98,7 @@ public final class MigrationGuard {
   private final Kind kind;
   private final boolean buildsUniqueIndex;
   private final Map<TableName, TableMetadata> tables = new HashMap<>();
-
-  /** Those schemas of {@link #tables} in which another resource keeps its undo records. */
-  private final Set<String> otherHomeSchemas = new HashSet<>();
+  private final OtherResources otherResources;
 
   private boolean mayConcernAnyTable;
   private UndoHazard hazard;
@@ -117,6 +132,7 @@ public final class MigrationGuard {
     this.lockPool = lockPool;
     this.dialect = dialect;
     this.recordReader = recordReader;
+    otherResources = new OtherResources(dialect, recordReader);
     deadlineNanos = System.nanoTime() + timeout.toNanos();
     kind = effects.kind();
     hazard = effects.hazard();
@@ -185,11 +201,28 @@ public final class MigrationGuard {
   }
 
   /**
-   * Leaves the resources in {@code homeSchemas} to their own guards, whose locks would conflict.
+   * Also guards the tables of other resources that {@code statements}, whose effects this guard
+   * has, use. It fails with 0A000 if their undo records are unreadable.
+   *
+   * @param catalogConnection has the default schema of the statements
+   * @param guardedSchemas the home schemas of the resources whose own guards the statements pass
    */
-  public MigrationGuard omitResources(Set<String> homeSchemas) {
-    otherHomeSchemas.removeAll(homeSchemas);
-    return this;
+  public void addOtherResources(
+      Connection catalogConnection, List<String> statements, Set<String> guardedSchemas)
+      throws SQLException {
+    // The locks of several guards would conflict, so the first one takes them.
+    if (dialect.hasSingleWriter()
+        || guardedSchemas.stream().anyMatch(each -> each.compareTo(dialect.getHomeSchema()) < 0)) {
+      return;
+    }
+    otherResources.addResources(
+        catalogConnection,
+        tables.keySet(),
+        mayConcernAnyTable ? statements : List.of(),
+        guardedSchemas);
+    if (usesRestoreKey() && !otherResources.listHomeSchemas().isEmpty()) {
+      hazard = UndoHazard.ANY_CHANGE;
+    }
   }
 
   private boolean hasTimedOut() {
@@ -320,7 +353,6 @@ public final class MigrationGuard {
     return formatVersion >= FormatVersions.V4
         && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
         && tables.size() == 1
-        && otherHomeSchemas.isEmpty()
         && (hazard == UndoHazard.REMOVED_ORPHAN
             || Dialects.findProvider(connection.getMetaData())
                 .getServerInspector()
@@ -358,14 +390,14 @@ public final class MigrationGuard {
   private MigrationKeys createKeys(boolean locksAnyTable) {
     if (!usesRestoreKey()) {
       MigrationKeys keys = new MigrationKeys(dialect, Set.of(), locksAnyTable);
-      for (TableName table : tables.keySet()) {
-        boolean isOtherResource = otherHomeSchemas.contains(table.schema());
-        String homeSchema = isOtherResource ? table.schema() : dialect.getHomeSchema();
-        if (isOtherResource || !locksAnyTable) {
-          keys.addTableKey(homeSchema, table);
-          if (hazard == UndoHazard.KEY_CHANGE) {
-            keys.addSeedKey(homeSchema, table);
-          }
+      if (!locksAnyTable) {
+        addTableKeys(keys, dialect.getHomeSchema(), tables.keySet());
+      }
+      for (String homeSchema : otherResources.listHomeSchemas()) {
+        if (otherResources.includesAnyTable(homeSchema)) {
+          keys.addTableKey(homeSchema, null);
+        } else {
+          addTableKeys(keys, homeSchema, otherResources.getTables(homeSchema));
         }
       }
       return keys;
@@ -373,6 +405,15 @@ public final class MigrationGuard {
     MigrationKeys keys = MigrationKeys.createEmpty(dialect);
     tables.keySet().forEach(keys::addRestoreKey);
     return keys;
+  }
+
+  private void addTableKeys(MigrationKeys keys, String homeSchema, Set<TableName> names) {
+    for (TableName table : names) {
+      keys.addTableKey(homeSchema, table);
+      if (hazard == UndoHazard.KEY_CHANGE) {
+        keys.addSeedKey(homeSchema, table);
+      }
+    }
   }
 
   /** An inserted row depends on the existence of its parents. */
@@ -481,16 +522,6 @@ public final class MigrationGuard {
       tables.put(table.name(), table);
       mayConcernAnyTable |=
           kind == Kind.DATA && !table.foreignKeys().isEmpty() && hazard != UndoHazard.KEY_CHANGE;
-      if (!dialect.hasSingleWriter()
-          && !name.schema().equals(dialect.getHomeSchema())
-          && dialect
-              .resolveTable(
-                  connection,
-                  new Identifier(name.schema(), true),
-                  new Identifier(UndoTable.NAME, true))
-              .isPresent()) {
-        otherHomeSchemas.add(name.schema());
-      }
     }
   }
 
@@ -520,9 +551,16 @@ public final class MigrationGuard {
 
   private boolean callsStoredFunction(List<Call> calls) throws SQLException {
     List<String> names = listUnknownFunctions(dialect, calls);
+    if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
+      for (String name : names) {
+        if (!Queries.queryStrings(connection, READING_FUNCTION_SQL, name).isEmpty()) {
+          return true;
+        }
+      }
+      return false;
+    }
     return !names.isEmpty()
-        && requireNonNull(dialect.getStoredCode()).findFunctions(connection, names).stream()
-            .anyMatch(function -> !function.schema().equals("pg_catalog"));
+        && !requireNonNull(dialect.getStoredCode()).findFunctions(connection, names).isEmpty();
   }
 
   private static List<String> listUnknownFunctions(Dialect dialect, List<Call> calls) {
@@ -553,8 +591,9 @@ public final class MigrationGuard {
 
   private Set<Long> readWriters(Connection reader, boolean includesAnyTable) throws SQLException {
     Set<Long> transactionIds = readSchemaWriters(reader, dialect.getHomeSchema(), includesAnyTable);
-    for (String schema : otherHomeSchemas) {
-      transactionIds.addAll(readSchemaWriters(reader, schema, /* includesAnyTable= */ false));
+    for (String schema : otherResources.listHomeSchemas()) {
+      transactionIds.addAll(
+          readSchemaWriters(reader, schema, otherResources.includesAnyTable(schema)));
     }
     return transactionIds;
   }
@@ -576,7 +615,9 @@ public final class MigrationGuard {
     for (Change change :
         UndoEncoding.decodeInHomeSchema(payload, homeSchema).listChanges(Change.class)) {
       TableMetadata table = tables.get(change.layout().table());
-      if (table != null && HazardousChanges.isHazard(hazard, change, table)) {
+      if (table != null
+          ? HazardousChanges.isHazard(hazard, change, table)
+          : otherResources.getTables(homeSchema).contains(change.layout().table())) {
         return true;
       }
     }
@@ -585,9 +626,12 @@ public final class MigrationGuard {
 
   private void pauseBeforePoll() throws SQLException {
     if (hasTimedOut()) {
+      Set<String> homeSchemas = otherResources.listHomeSchemas();
       throw new WriterTimeoutException(
-          "The statement could invalidate the undo of a global transaction that has written %s, and that did not end within the lock wait timeout"
-              .formatted(mayConcernAnyTable ? "this database" : tables.keySet()));
+          "The statement could invalidate the undo of a global transaction that has written %s%s, and that did not end within the lock wait timeout"
+              .formatted(
+                  mayConcernAnyTable ? "this database" : tables.keySet(),
+                  homeSchemas.isEmpty() ? "" : " or a table of the resources in " + homeSchemas));
     }
     sleepPollInterval();
   }

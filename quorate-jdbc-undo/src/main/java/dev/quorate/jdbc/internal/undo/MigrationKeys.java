@@ -85,8 +85,11 @@ public final class MigrationKeys {
     addTableKey(homeSchema, new TableName(table.schema(), table.name() + "/seed"));
   }
 
-  /** Adds the key of {@code table} for the branches of the resource in {@code homeSchema}. */
-  void addTableKey(String homeSchema, TableName table) {
+  /**
+   * Adds the key of {@code table}, or of all tables if that is null, for the branches of the
+   * resource in {@code homeSchema}.
+   */
+  void addTableKey(String homeSchema, @Nullable TableName table) {
     keys.add(getKey(new Subject(homeSchema, table)));
     if (!homeSchema.equals(dialect.getHomeSchema()) && !otherHomeSchemas.contains(homeSchema)) {
       otherHomeSchemas.add(homeSchema);

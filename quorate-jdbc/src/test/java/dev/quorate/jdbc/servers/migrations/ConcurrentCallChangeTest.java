@@ -2,9 +2,11 @@ package dev.quorate.jdbc.servers.migrations;
 
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL after the wrapper's lookup cannot make a statement commit the write of a function. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
@@ -132,6 +135,33 @@ final class ConcurrentCallChangeTest extends EngineTest {
       assertThat(failure).hasMessageContaining("get_number, which may write");
       database.execute("DROP FUNCTION get_number", formatReadingFunction("get_number"));
     }
+  }
+
+  /** No rollback reverts {@code nextval}, which stands for any effect outside the transaction. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void functionRedefinedAfterLastCheckDoesNotRun() throws Exception {
+    assumeTrue(!engine.isMysqlFamily(), "MariaDB and MySQL lock the function");
+    database.execute(
+        "CREATE SEQUENCE call_count",
+        "CREATE FUNCTION get_late_number() RETURNS INT LANGUAGE plpgsql STABLE AS 'BEGIN PERFORM FROM ledger; RETURN get_number(); END'",
+        "BEGIN",
+        "SELECT FROM stock WHERE id = 1 FOR UPDATE");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    CompletableFuture<Void> work =
+        wrapped.executeAsync(
+            transaction, "UPDATE stock SET depot = get_late_number() WHERE id = 1");
+    String waiterSql =
+        "SELECT 1 FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+    createWait().until(() -> work.isDone() || !database.queryRows(waiterSql).isEmpty());
+
+    database.execute(
+        "CREATE OR REPLACE FUNCTION get_number() RETURNS INT LANGUAGE sql AS $$SELECT nextval('call_count')$$",
+        "COMMIT");
+    var unused = catchThrowable(work::join);
+    wrapped.rollBack(transaction);
+
+    assertThat(database.queryRows("SELECT 1 FROM call_count WHERE is_called")).isEmpty();
   }
 
   /** MariaDB and MySQL lock a called function until the commit; PostgreSQL does not. */

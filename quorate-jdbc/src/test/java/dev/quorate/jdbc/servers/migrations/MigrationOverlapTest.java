@@ -26,6 +26,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -544,6 +545,7 @@ final class MigrationOverlapTest {
       MigrationGuard guard =
           new MigrationGuard(
               connection, database.createDataSource(""), dialect, recordReader, effects, timeout);
+      guard.addOtherResources(connection, List.of(sql), Set.of());
       guard.awaitCurrentWriters();
       guard.runStatement(/* isInTransaction= */ false, statement);
     }

@@ -101,7 +101,6 @@ final class MigrationRaceTest extends EngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anonymousBlockWaitsForTheWritersOfAnotherResource() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has DO blocks");
     try (WrappedDatabase other = new WrappedDatabase(engine)) {
@@ -234,10 +233,18 @@ final class MigrationRaceTest extends EngineTest {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, UPDATE_SQL);
 
-    Throwable failure = catchThrowable(() -> runScript(lockSql));
-    wrapped.rollBack(transaction);
+    try (Connection connection =
+        MigrationOverlapTest.openMigrationConnection(wrapped, TestCluster.TIMEOUT)) {
+      connection.setAutoCommit(false);
+      FutureTask<Throwable> locking =
+          new FutureTask<>(() -> catchThrowable(() -> executeSql(connection, lockSql)));
+      new Thread(locking).start();
+      createWait().until(() -> locking.isDone() || hasThreadIn("pauseBeforePoll"));
+      assertThat(locking).isNotDone();
+      wrapped.rollBack(transaction);
+      assertThat(locking.get()).isNull();
+    }
 
-    assertThat(failure).isNotNull().hasMessageContaining("could invalidate the undo");
     runScript(lockSql, SEED_SQL, chooseSql("SELECT 1", "UNLOCK TABLES"));
     wrapped.assertUndone("stock", UPDATE_SQL);
   }
