@@ -16,6 +16,9 @@
 **Cost.** After a forced recovery, a resource is unusable until every group has had a leader, even in a cluster without moves. A group that has lost all replicas can be recovered from an empty log, so an operator can always end that.
 The first claim of a new resource in a group that was ever recovered also waits for a group that is down. Other resources do not, once they have stored a checkpoint.
 
+The script core/06 shows that cost: it loses the majority of two groups, recovers one, and now times out. A copy that also recovers the other passes, and `quorate status` named that group meanwhile.
+A cluster without moves could be exempt if its first move had to be logged by every founding group, because any intact one could then deny all moves. That needs new replicated state, and was not built.
+
 **Tests.** `ResourceMoveTest.recoveredSourceGrantsNoLockWhileTheNewOwnerIsUnreachable` and `recoveredGroupReportsAnUnreachableGroupAndServesOnceThatAnswers`.
 They replace `recoveredGroupServesWhileAnotherStaysDown`, which required the timeout.
 
