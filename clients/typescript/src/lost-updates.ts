@@ -1,12 +1,16 @@
 import type { PreparedBranch } from "./prepared.js";
-import { type Replacement, RowStatement } from "./row-statements.js";
+import { quoteName, type Replacement, RowStatement } from "./row-statements.js";
 import { removeQuotes, type ScriptEffects } from "./statements.js";
 
 const MAX_ROW_COUNT = 1_000;
 const UUID_TYPE_ID = 2950;
 
-/** Booleans, numbers, text, UUIDs and JSON. Libraries replace the parsers of dates for each query. */
+/** Booleans, numbers, text, UUIDs and JSON. */
 const COMPARABLE_TYPE_IDS = new Set([16, 20, 21, 23, 25, 114, 701, 1042, 1043, 1700, 2950, 3802]);
+const DATE_TYPE_ID = 1082;
+/** The default parser drops their microseconds, so a parsed value does not identify a row. */
+const TIMESTAMP_TYPE_IDS = new Set([1114, 1184]);
+const FIRST_USER_TYPE_ID = 16384;
 
 /** With these, the columns of a result's row need not belong to one row of their table. */
 const EXCLUDED_TOKENS = new Set(["with", "rollup", "cube", "grouping"]);
@@ -18,14 +22,27 @@ const COLUMN_SQL = `
       WHERE indrelid = attrelid AND indisunique AND indisvalid AND indpred IS NULL) AS keys
   FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON pg_class.oid = attrelid
   WHERE attrelid = pg_catalog.to_regclass($1) AND relkind IN ('r', 'p') AND attnum > 0
-    AND NOT attisdropped AND pg_catalog.has_table_privilege(attrelid, 'SELECT')`;
+    AND NOT attisdropped AND pg_catalog.has_table_privilege(attrelid, 'SELECT')
+  ORDER BY attnum`;
 
-/** Returns a row if the `xmin` in `$1` is the branch's, whose subtransactions have later ids. */
+/** Returns a row for each `xmin` in `$1` that is the branch's, whose subtransactions have later ids. */
 const OWN_VERSION_SQL = `
   SELECT FROM CAST(CAST(pg_catalog.pg_current_xact_id() AS text) AS bigint) AS branch_id,
-    CAST((CAST($1 AS bigint) - branch_id) & 4294967295 AS bigint) AS distance
+    pg_catalog.unnest(CAST($1 AS bigint[])) AS version_id,
+    CAST((version_id - branch_id) & 4294967295 AS bigint) AS distance
   WHERE CASE WHEN distance < 2147483648 THEN
     pg_catalog.pg_xact_status(CAST(CAST(branch_id + distance AS text) AS xid8)) = 'in progress' END`;
+
+/**
+ * Returns a row if a write of the branch may have changed a column in `$2` of table `$1` without
+ * naming it: through a trigger, a rule, a view, a foreign table or a cascading foreign key.
+ */
+const INDIRECT_WRITE_SQL = `
+  SELECT FROM pg_catalog.pg_locks JOIN pg_catalog.pg_class ON pg_class.oid = relation
+  WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'RowExclusiveLock' AND (relhasrules OR relkind = 'f'
+    OR EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relation AND NOT tgisinternal))
+  UNION ALL SELECT FROM pg_catalog.pg_constraint
+  WHERE conrelid = $1 AND contype = 'f' AND confupdtype NOT IN ('a', 'r') AND conkey && CAST($2 AS smallint[])`;
 
 /** The part of a query's configuration in `pg` that the check uses. */
 export interface QueryConfig {
@@ -35,8 +52,10 @@ export interface QueryConfig {
   binary?: boolean;
 }
 
+type Parser = (text: string) => unknown;
+
 interface TypeParsers {
-  getTypeParser(typeId: number, format: string): (text: string) => unknown;
+  getTypeParser(typeId: number, format: string): Parser;
 }
 
 interface QueryResult {
@@ -61,10 +80,28 @@ interface CurrentValue {
 
 type ReadRow = (string | null | undefined)[];
 
-type CurrentRow = Map<string, CurrentValue>;
+interface CurrentRow {
+  xmin: string;
+  /** By column name. */
+  values: Map<string, CurrentValue>;
+}
+
+/** By the result of `formatValue` for one column. */
+type RowIndex = Map<unknown, Set<CurrentRow>>;
+
+const NO_ROWS = new Set<CurrentRow>();
+
+/** The value of `column` in `row` differs from the one that `read` has returned. */
+interface Change {
+  row: CurrentRow;
+  column: Column;
+  read: Read;
+}
 
 /** What one query has returned. */
 interface Read {
+  /** The number of the branch's queries before it. */
+  queryIndex: number;
   /** Whether its values were current, and cannot change again. */
   isLocking: boolean;
   /** The query's own, which replace the client's. */
@@ -76,9 +113,9 @@ interface Read {
   equalities: Map<string, string>;
   /** The index in each row of a column, by the result of `formatColumnId`. */
   indexesByColumnId: Map<string, number>;
+  /** The keys of `indexesByColumnId` whose text can depend on a setting, such as the time zone. */
+  settingDependentIds: string[];
   rows: ReadRow[];
-  /** Filled on demand. */
-  rowsByIndexAndValue: Map<number, Map<unknown, ReadRow[]>>;
 }
 
 /**
@@ -90,6 +127,14 @@ export class LostUpdateCheck {
   /** The latest is first. */
   #reads: Read[] = [];
   #rowCount = 0;
+  #queryCount = 0;
+  #mayHaveChangedSettings = false;
+  /** The index of the first query with each savepoint name. */
+  readonly #queryIndexesBySavepoint = new Map<string, number>();
+  /** The index of the latest write whose `SET` clause has each name. */
+  readonly #queryIndexesByAssignedName = new Map<string, number>();
+  /** The index of the latest write that may have changed any column. */
+  #unknownWriteIndex = -1;
 
   constructor(branch: PreparedBranch) {
     this.#branch = branch;
@@ -97,11 +142,7 @@ export class LostUpdateCheck {
 
   /** Follows each successful query. */
   recordResult(query: QueryConfig, effects: ScriptEffects, result: unknown): void {
-    if (effects.savepointNames.length > 0 && /\brollback\b/i.test(query.text)) {
-      // A value that was read after the savepoint may no longer exist.
-      this.#reads = [];
-      this.#rowCount = 0;
-    }
+    const queryIndex = this.recordEffects(query.text, effects);
     const { fields = [], rows = [] } = result as Partial<QueryResult>;
     if (effects.isWrite || rows.length === 0 || fields.every((field) => field.tableID === 0)) {
       return;
@@ -110,9 +151,20 @@ export class LostUpdateCheck {
     const isArray = Array.isArray(rows[0]);
     const indexesByName = new Map(fields.map((field, index) => [field.name, index]));
     const indexesByColumnId = new Map<string, number>();
+    const settingDependentIds: string[] = [];
     const keys: (string | number)[] = [];
     for (const [index, { name, tableID, columnID, dataTypeID }] of fields.entries()) {
-      if (COMPARABLE_TYPE_IDS.has(dataTypeID) && (isArray || indexesByName.get(name) === index)) {
+      const dependsOnSettings =
+        dataTypeID === DATE_TYPE_ID ||
+        TIMESTAMP_TYPE_IDS.has(dataTypeID) ||
+        dataTypeID >= FIRST_USER_TYPE_ID;
+      const isComparable = dependsOnSettings
+        ? !this.#mayHaveChangedSettings
+        : COMPARABLE_TYPE_IDS.has(dataTypeID);
+      if (isComparable && (isArray || indexesByName.get(name) === index)) {
+        if (dependsOnSettings) {
+          settingDependentIds.push(formatColumnId(tableID, columnID));
+        }
         indexesByColumnId.set(formatColumnId(tableID, columnID), keys.length);
         keys.push(isArray ? index : name);
       }
@@ -124,16 +176,52 @@ export class LostUpdateCheck {
       !statement.tokens.some((token) => EXCLUDED_TOKENS.has(token));
     if (isLocking || isRecognized) {
       this.#addRead({
+        queryIndex,
         isLocking,
         types: query.types,
         tableNames: isRecognized ? statement.listTableNames() : [],
         names: statement.tokens.map(removeQuotes),
         equalities: statement.parseEqualities(),
         indexesByColumnId,
-        rowsByIndexAndValue: new Map(),
+        settingDependentIds,
         rows: rows.slice(0, MAX_ROW_COUNT).map((row) => keys.map((key) => formatValue(row[key]))),
       });
     }
+  }
+
+  /** Follows a successful query, and returns its index. `recordResult` includes this call. */
+  recordEffects(text: string, effects: ScriptEffects): number {
+    const queryIndex = this.#queryCount++;
+    const { savepointNames } = effects;
+    if (savepointNames.length > 0 && /\brollback\b/i.test(text)) {
+      // A value that was read after the savepoint may no longer exist.
+      const indexes = savepointNames.map((name) => this.#queryIndexesBySavepoint.get(name) ?? 0);
+      this.#reads = this.#reads.filter((read) => read.queryIndex < Math.min(...indexes));
+      this.#rowCount = this.#reads.reduce((count, read) => count + read.rows.length, 0);
+    }
+    for (const name of savepointNames.filter((each) => !this.#queryIndexesBySavepoint.has(each))) {
+      this.#queryIndexesBySavepoint.set(name, queryIndex);
+    }
+    if (
+      !this.#mayHaveChangedSettings &&
+      (effects.changesSessionSetting ||
+        effects.localSettingNames.length > 0 ||
+        effects.callsUnknownCode)
+    ) {
+      this.#mayHaveChangedSettings = true;
+      for (const read of this.#reads) {
+        read.settingDependentIds.forEach((id) => read.indexesByColumnId.delete(id));
+      }
+    }
+    if (effects.callsUnknownCode || (effects.isWrite && this.#reads.length > 0)) {
+      const names =
+        effects.callsUnknownCode || effects.statementCount > 1
+          ? undefined
+          : new RowStatement(text, []).listAssignmentTokens();
+      names?.forEach((name) => this.#queryIndexesByAssignedName.set(name, queryIndex));
+      this.#unknownWriteIndex = names === undefined ? queryIndex : this.#unknownWriteIndex;
+    }
+    return queryIndex;
   }
 
   /** Precedes each query. Locks the rows that it would replace, and returns their table if one is stale. */
@@ -142,8 +230,8 @@ export class LostUpdateCheck {
       this.#reads.length > 0 &&
       effects.isWrite &&
       effects.statementCount === 1 &&
-      !effects.callsUnknownCode
-        ? new RowStatement(query.text, query.values).parseReplacement()
+      !effects.hasUnnamedCode
+        ? new RowStatement(query.text, query.values).parseReplacement(effects.routineNames)
         : undefined;
     const reads = this.#reads.filter(
       (read) => update !== undefined && !read.isLocking && mayHaveRead(read, update),
@@ -163,38 +251,45 @@ export class LostUpdateCheck {
         reads.some((read) => findIndex(read, column) !== undefined),
     );
     const wholeKeys = keys.filter((key) => key.every((column) => column !== undefined));
-    if (replacedColumns.length === 0 || wholeKeys.length === 0) {
+    const listNames = (list: Column[]) => list.map((column) => column.name);
+    const source = update.formatSource(listNames(allColumns), wholeKeys.map(listNames));
+    if (replacedColumns.length === 0 || wholeKeys.length === 0 || source === undefined) {
       return undefined;
     }
     const columns = [...new Set([...replacedColumns, ...wholeKeys.flat()])];
     // Unlike a cast, concat returns the text that a parser gets.
     const columnsSql = columns
-      .map(quoteName)
-      .map((name) => `${name}, CASE WHEN ${name} IS NOT NULL THEN pg_catalog.concat(${name}) END`);
+      .map((column) => quoteName(column.name))
+      .map(
+        (name) =>
+          `${name}, CASE WHEN ${name} IS DISTINCT FROM NULL THEN pg_catalog.concat(${name}) END`,
+      );
     const { fields, rows } = (await this.#branch.runQuery({
-      text: `SELECT ${columnsSql.join(", ")}, CAST(xmin AS text) ${update.sourceSql} LIMIT ${String(MAX_ROW_COUNT)} FOR NO KEY UPDATE`,
-      values: update.sourceValues,
+      text: `SELECT ${columnsSql.join(", ")}, CAST(xmin AS text) ${source.sql} LIMIT ${String(MAX_ROW_COUNT)} FOR NO KEY UPDATE`,
+      values: source.values,
       rowMode: "array",
     })) as QueryResult;
-    for (const row of rows) {
-      const current: CurrentRow = new Map(
-        columns.map(({ name }, index) => [
-          name,
-          {
-            typeId: fields[2 * index]?.dataTypeID ?? 0,
-            parsed: row[2 * index],
-            text: row[2 * index + 1] as string | null,
-          },
-        ]),
-      );
-      const isChanged = replacedColumns.some((column) =>
-        isLatestReadStale(this.#reads, update, wholeKeys, current, column),
-      );
-      if (isChanged && !(await this.#isOwnVersion(row[2 * columns.length]))) {
-        return update.tableName;
-      }
-    }
-    return undefined;
+    const currentRows = new CurrentRows(
+      rows.map((row) => ({
+        xmin: String(row[2 * columns.length]),
+        values: new Map(
+          columns.map(({ name }, index) => [
+            name,
+            {
+              typeId: fields[2 * index]?.dataTypeID ?? 0,
+              parsed: row[2 * index],
+              text: row[2 * index + 1] as string | null,
+            },
+          ]),
+        ),
+      })),
+    );
+    const changes = replacedColumns.flatMap((column) =>
+      listChanges(this.#reads, update, wholeKeys, currentRows, column),
+    );
+    return changes.length > 0 && (await this.#hasForeignChange(changes, wholeKeys.flat()))
+      ? update.tableName
+      : undefined;
   }
 
   #addRead(read: Read): void {
@@ -205,8 +300,73 @@ export class LostUpdateCheck {
     }
   }
 
-  async #isOwnVersion(xmin: unknown): Promise<boolean> {
-    return ((await this.#branch.runQuery(OWN_VERSION_SQL, [xmin])) as QueryResult).rows.length > 0;
+  /** A row version of the branch proves nothing if one of its writes may have made the change. */
+  async #hasForeignChange(changes: Change[], keyColumns: Column[]): Promise<boolean> {
+    const versionIds = [...new Set(changes.map((change) => change.row.xmin))];
+    if ((await this.#countRows(OWN_VERSION_SQL, [versionIds])) < versionIds.length) {
+      return true;
+    }
+    const unassignedColumns = changes
+      .filter(
+        ({ read, column }) =>
+          this.#unknownWriteIndex < read.queryIndex &&
+          [column, ...keyColumns].every(
+            ({ name }) => (this.#queryIndexesByAssignedName.get(name) ?? -1) < read.queryIndex,
+          ),
+      )
+      .map((change) => change.column);
+    const columnIds = [...new Set(unassignedColumns.map((column) => column.column_id))];
+    return (
+      columnIds.length > 0 &&
+      (await this.#countRows(INDIRECT_WRITE_SQL, [unassignedColumns[0]?.table_id, columnIds])) === 0
+    );
+  }
+
+  async #countRows(sql: string, values: unknown[]): Promise<number> {
+    return ((await this.#branch.runQuery(sql, values)) as QueryResult).rows.length;
+  }
+}
+
+/** The locked rows of one update, with hash indexes that are built on demand. */
+class CurrentRows {
+  readonly rows: CurrentRow[];
+  /** By column name, and by the parser of a read; `undefined` stands for the client's parser. */
+  readonly #indexes = new Map<string, Map<Parser | undefined, RowIndex>>();
+
+  constructor(rows: CurrentRow[]) {
+    this.rows = rows;
+  }
+
+  /** Its result returns the rows in which `column` has the value that it has in a row of `read`. */
+  createKeyLookup(read: Read, column: Column): (row: ReadRow) => Set<CurrentRow> {
+    const typeId = this.rows[0]?.values.get(column.name)?.typeId ?? 0;
+    const index = findIndex(read, column);
+    if (index === undefined || TIMESTAMP_TYPE_IDS.has(typeId)) {
+      const rows =
+        this.#getIndex(column, keepText).get(findConstant(read, column, typeId)) ?? NO_ROWS;
+      return () => rows;
+    }
+    const rowsByValue = this.#getIndex(column, findParser(read, typeId));
+    return (row) => rowsByValue.get(row[index]) ?? NO_ROWS;
+  }
+
+  #getIndex({ name }: Column, parser: Parser | undefined): RowIndex {
+    const indexesByParser = this.#indexes.get(name) ?? new Map<Parser | undefined, RowIndex>();
+    this.#indexes.set(name, indexesByParser);
+    let index = indexesByParser.get(parser);
+    if (index === undefined) {
+      index = new Map();
+      for (const row of this.rows) {
+        const value = row.values.get(name);
+        // Many rows can have a null in a unique column.
+        const key = value?.text == null ? undefined : formatCurrentValue(value, parser);
+        if (typeof key === "string") {
+          index.set(key, (index.get(key) ?? new Set<CurrentRow>()).add(row));
+        }
+      }
+      indexesByParser.set(parser, index);
+    }
+    return index;
   }
 }
 
@@ -221,61 +381,66 @@ function mayHaveRead(
   );
 }
 
-/** Compares `column` of `current` with its latest read, which it finds by one of the unique `keys`. */
-function isLatestReadStale(
+/**
+ * Compares `column` of each current row with its latest read, which it finds by one of the unique
+ * `keys`. It visits each read once, so its time is linear in the read and the current rows.
+ */
+function listChanges(
   reads: Read[],
   update: Replacement,
   keys: Column[][],
-  current: CurrentRow,
+  currentRows: CurrentRows,
   column: Column,
-): boolean {
+): Change[] {
+  const changes: Change[] = [];
+  const unmatchedRows = new Set(currentRows.rows);
+  const laterLockingReads: Read[] = [];
   for (const read of reads.filter((each) => findIndex(each, column) !== undefined)) {
-    const isRecognized = mayHaveRead(read, update);
-    const compareValue = createComparison(read, current, column);
-    const keyComparisons = keys.map((key) =>
-      key.map((part) => createComparison(read, current, part, true)),
-    );
-    if (read.isLocking) {
-      const comparisons = [compareValue, ...keyComparisons.flat()];
-      const mayBeCurrent = (row: ReadRow) => comparisons.every((compare) => compare(row) !== false);
-      if (!isRecognized || read.rows.some(mayBeCurrent)) {
-        return false;
-      }
-    } else if (isRecognized) {
-      const candidates = keys.flatMap((key) => listCandidateRows(read, current, key));
-      const row = candidates.find((each) =>
-        keyComparisons.some((key) => key.every((compare) => compare(each) === true)),
+    if (unmatchedRows.size === 0 || (read.isLocking && !mayHaveRead(read, update))) {
+      break;
+    } else if (read.isLocking) {
+      laterLockingReads.push(read);
+    } else if (mayHaveRead(read, update)) {
+      const keyLookups = keys.map((key) =>
+        key.map((part) => currentRows.createKeyLookup(read, part)),
       );
-      if (row !== undefined) {
-        return compareValue(row) === false;
+      const matchingRows = read.rows.filter((row) =>
+        keyLookups.some((lookups) => lookups.every((findRows) => findRows(row).size > 0)),
+      );
+      for (const readRow of matchingRows) {
+        for (const row of keyLookups.flatMap((lookups) => findKeyRows(lookups, readRow))) {
+          if (
+            unmatchedRows.delete(row) &&
+            createComparison(read, row, column)(readRow) === false &&
+            !laterLockingReads.some((each) => mayHaveReturnedRow(each, row, column, keys))
+          ) {
+            changes.push({ row, column, read });
+          }
+        }
       }
     }
   }
-  return false;
+  return changes;
 }
 
-/** Returns the rows of `read` that may have the current value of `key`, without a scan for each call. */
-function listCandidateRows(read: Read, current: CurrentRow, key: Column[]): ReadRow[] {
-  for (const part of key) {
-    const index = findIndex(read, part);
-    const value = current.get(part.name);
-    if (value?.text === null) {
-      return []; // Many rows can have a null in a unique column.
-    } else if (index !== undefined && value !== undefined) {
-      let rowsByValue = read.rowsByIndexAndValue.get(index);
-      if (rowsByValue === undefined) {
-        rowsByValue = new Map();
-        for (const row of read.rows) {
-          const rows = rowsByValue.get(row[index]) ?? [];
-          rows.push(row);
-          rowsByValue.set(row[index], rows);
-        }
-        read.rowsByIndexAndValue.set(index, rowsByValue);
-      }
-      return rowsByValue.get(formatCurrentValue(value, read.types)) ?? [];
-    }
-  }
-  return read.rows.slice(0, 1); // Only the constants of the query can match this key.
+/** Returns the rows that every column of one key selects. */
+function findKeyRows(lookups: ((row: ReadRow) => Set<CurrentRow>)[], row: ReadRow): CurrentRow[] {
+  const matches = lookups.map((findRows) => findRows(row));
+  const smallest = matches.reduce((first, second) => (first.size <= second.size ? first : second));
+  return [...smallest].filter((current) => matches.every((rows) => rows.has(current)));
+}
+
+function mayHaveReturnedRow(
+  read: Read,
+  row: CurrentRow,
+  column: Column,
+  keys: Column[][],
+): boolean {
+  const comparisons = [
+    createComparison(read, row, column),
+    ...keys.flat().map((part) => createComparison(read, row, part, true)),
+  ];
+  return read.rows.some((each) => comparisons.every((compare) => compare(each) !== false));
 }
 
 /** Its result tells whether a row of `read` has the current value of `column`, if that is known. */
@@ -285,30 +450,47 @@ function createComparison(
   column: Column,
   isKey = false,
 ): (row: ReadRow) => boolean | undefined {
-  const value = current.get(column.name);
+  const value = current.values.get(column.name);
   const index = findIndex(read, column);
   if (value === undefined || (isKey && value.text === null)) {
     return () => undefined;
   } else if (index === undefined) {
-    const spelling = read.equalities.get(column.name);
-    const constant = value.typeId === UUID_TYPE_ID ? spelling?.toLowerCase() : spelling;
+    const constant = findConstant(read, column, value.typeId);
     // Except for an integer, a constant can have another spelling than the server's.
     const isComparable =
       constant === value.text ||
       /^[1-9]\d*\/[1-9]\d*$/.test(`${constant ?? ""}/${value.text ?? ""}`);
     return () => (isComparable ? constant === value.text : undefined);
   }
-  const expected = formatCurrentValue(value, read.types);
+  const expected = formatCurrentValue(value, findParser(read, value.typeId));
   return (row) =>
     expected === undefined || row[index] === undefined ? undefined : row[index] === expected;
 }
 
+function findConstant(read: Read, column: Column, typeId: number): string | undefined {
+  const spelling = read.equalities.get(column.name);
+  return typeId === UUID_TYPE_ID ? spelling?.toLowerCase() : spelling;
+}
+
+/** Returns undefined for the client's parser. */
+function findParser({ types }: Read, typeId: number): Parser | undefined {
+  try {
+    return types?.getTypeParser(typeId, "text");
+  } catch {
+    return () => undefined;
+  }
+}
+
+function keepText(text: string): string {
+  return text;
+}
+
 function formatCurrentValue(
-  { typeId, text, parsed }: CurrentValue,
-  types: TypeParsers | undefined,
+  { text, parsed }: CurrentValue,
+  parser: Parser | undefined,
 ): string | null | undefined {
   try {
-    return formatValue(types && text !== null ? types.getTypeParser(typeId, "text")(text) : parsed);
+    return formatValue(parser && text !== null ? parser(text) : parsed);
   } catch {
     return undefined;
   }
@@ -320,10 +502,6 @@ function findIndex(read: Read, column: Column): number | undefined {
 
 function formatColumnId(tableId: number | string, columnId: number | string): string {
   return `${String(tableId)}/${String(columnId)}`;
-}
-
-function quoteName({ name }: Column): string {
-  return `"${name.replaceAll('"', '""')}"`;
 }
 
 /** Returns undefined for the result of an application's parser that has no JSON form. */

@@ -8,6 +8,7 @@ const REPLACEMENT =
   /^(?:cast \( )?(?:- )?(?:\$\d+|'(?:[^']|'')*'|\d+(?: \. \d+)?|null|true|false|"?excluded"? \. \S+)(?: (?:: :|as) \w+(?: \( [\d ,]+\))?)?(?: \))?$/;
 /** No cast, or one that does not change an integer or a string. */
 const KEY_CAST = /^(?:: : (?:int|integer|int4|int8|bigint|text|varchar|uuid))?$/;
+const MAX_UPSERT_ROW_COUNT = 1_000;
 const CLAUSE_KEYWORDS = ["group", "having", "window", "order", "limit", "offset", "fetch", "for"];
 
 /** A second evaluation of a condition with one of these can select other rows. */
@@ -19,9 +20,18 @@ export interface Replacement {
   tableName: string;
   tableSql: string;
   columnNames: string[];
-  /** The `FROM` and `WHERE` clauses that select its rows. */
-  sourceSql: string;
-  sourceValues: unknown[];
+  /** Gets the table's columns in their order, and its unique keys. */
+  formatSource(tableColumns: string[], uniqueKeys: string[][]): Source | undefined;
+}
+
+/** The `FROM` and `WHERE` clauses that select the rows of a write, and their parameters. */
+interface Source {
+  sql: string;
+  values: unknown[];
+}
+
+export function quoteName(name: string): string {
+  return `"${name.replaceAll('"', '""')}"`;
 }
 
 /** The tokens from a start index to before an end index. */
@@ -105,8 +115,21 @@ export class RowStatement {
     return equalities;
   }
 
-  /** Returns undefined also if it adds to a column or compares a version, which the database protects. */
-  parseReplacement(): Replacement | undefined {
+  /** Returns the tokens of the `SET` clause of an `UPDATE` or an `INSERT`, or else undefined. */
+  listAssignmentTokens(): string[] | undefined {
+    if (!/^(?:update|insert)$/.test(this.tokens[0] ?? "") || /\\'|\$\w*\$/.test(this.#text)) {
+      return undefined;
+    }
+    const setIndex = this.#findToken(["set"], 0);
+    const endIndex = this.#findToken(["where", "returning"], setIndex);
+    return this.tokens.slice(setIndex, endIndex).map(removeQuotes);
+  }
+
+  /**
+   * Returns undefined also if it adds to a column or compares a version, which the database protects.
+   * `routineNames` are its unknown functions, which the check must not call a second time.
+   */
+  parseReplacement(routineNames: string[]): Replacement | undefined {
     const isUpsert = this.tokens[0] === "insert";
     const tableIndex = isUpsert ? 2 : 1;
     const nameIndex = this.tokens[tableIndex + 1] === "." ? tableIndex + 2 : tableIndex;
@@ -119,21 +142,30 @@ export class RowStatement {
       this.tokens[whereIndex] === "from" ||
       setIndex === this.tokens.length ||
       !NAME.test(this.tokens[nameIndex] ?? "") ||
-      this.tokens.slice(setIndex, endIndex).some((token) => UNSTABLE_TOKENS.includes(token)) ||
+      this.tokens
+        .slice(whereIndex, endIndex)
+        .some(
+          (token) => UNSTABLE_TOKENS.includes(token) || routineNames.includes(removeQuotes(token)),
+        ) ||
       /\\'|\$\w*\$/.test(this.#text)
     ) {
       return undefined;
     }
     const columnNames = this.#listReplacedColumns([setIndex + 1, whereIndex], endIndex);
-    const sourceValues: unknown[] = [];
-    const tableSql = this.#formatRange([tableIndex, nameIndex + 1], sourceValues);
-    const sourceSql = isUpsert
-      ? this.#formatConflictSource(tableSql, nameIndex + 1, sourceValues)
-      : this.#formatUpdateSource(setIndex, [whereIndex, endIndex], sourceValues);
-    const tableName = removeQuotes(this.tokens[nameIndex] ?? "");
-    return columnNames.length === 0 || sourceSql === undefined
+    const tableSql = this.#formatRange([tableIndex, nameIndex + 1], []);
+    const updateSource = isUpsert
       ? undefined
-      : { tableName, tableSql, columnNames, sourceSql, sourceValues };
+      : this.#formatUpdateSource(setIndex, [whereIndex, endIndex]);
+    return columnNames.length === 0 || (!isUpsert && updateSource === undefined)
+      ? undefined
+      : {
+          tableName: removeQuotes(this.tokens[nameIndex] ?? ""),
+          tableSql,
+          columnNames,
+          formatSource: (tableColumns, uniqueKeys) =>
+            updateSource ??
+            this.#formatConflictSource(tableSql, nameIndex + 1, tableColumns, uniqueKeys),
+        };
   }
 
   #listReplacedColumns(assignments: Range, endIndex: number): string[] {
@@ -159,43 +191,80 @@ export class RowStatement {
     return columnNames;
   }
 
-  #formatUpdateSource(setIndex: number, where: Range, values: unknown[]): string | undefined {
+  #formatUpdateSource(setIndex: number, where: Range): Source | undefined {
     // The server may have inferred the type of a parameter from its assignment.
     const sharesParameter = this.tokens
       .slice(...where)
       .some((token) => token.startsWith("$") && this.tokens.indexOf(token) < where[0]);
-    return sharesParameter
-      ? undefined
-      : `FROM ${this.#formatRange([1, setIndex], values)} ${this.#formatRange(where, values)}`;
+    const values: unknown[] = [];
+    const sql = `FROM ${this.#formatRange([1, setIndex], values)} ${this.#formatRange(where, values)}`;
+    return sharesParameter ? undefined : { sql, values };
   }
 
-  /** Recognizes `(columns) VALUES (constants) ON CONFLICT (columns) DO UPDATE`, with one row. */
-  #formatConflictSource(tableSql: string, index: number, values: unknown[]): string | undefined {
-    const lists: Range[][] = [];
-    for (const prefix of [["("], ["values", "("], ["on", "conflict", "("]]) {
-      if (prefix.some((token, offset) => this.tokens[index + offset] !== token)) {
-        return undefined;
-      }
-      const endIndex = this.#findToken([")"], index + prefix.length);
-      lists.push(this.#splitRange([index + prefix.length, endIndex], ","));
+  /** Recognizes `[AS alias] [(columns)] VALUES (...), ... ON CONFLICT target DO UPDATE`. */
+  #formatConflictSource(
+    tableSql: string,
+    startIndex: number,
+    tableColumns: string[],
+    uniqueKeys: string[][],
+  ): Source | undefined {
+    let index = this.tokens[startIndex] === "as" ? startIndex + 2 : startIndex;
+    const readList = (): string[][] => {
+      const endIndex = this.#findToken([")"], index + 1);
+      const ranges = this.#splitRange([index + 1, endIndex], ",");
       index = endIndex + 1;
+      return ranges.map((range) => this.tokens.slice(...range));
+    };
+    const readNames = () => readList().map((tokens) => removeQuotes(tokens.join(" ")));
+    const skipKeywords = (...keywords: string[]): boolean => {
+      const isMatch = keywords.every((keyword, offset) => this.tokens[index + offset] === keyword);
+      index += isMatch ? keywords.length : 0;
+      return isMatch;
+    };
+    const columns = this.tokens[index] === "(" ? readNames() : tableColumns;
+    const rows: string[][][] = [];
+    while (skipKeywords(rows.length === 0 ? "values" : ",") && this.tokens[index] === "(") {
+      rows.push(readList());
     }
-    const [columns = [], row = [], key = []] = lists;
-    const joinTokens = (range: Range | undefined) =>
-      this.tokens.slice(...(range ?? [0, 0])).join(" ");
+    let keys = uniqueKeys;
+    if (skipKeywords("on", "conflict", "on", "constraint")) {
+      index++;
+    } else if (skipKeywords("on", "conflict") && this.tokens[index] === "(") {
+      keys = [readNames()];
+    } else {
+      return undefined;
+    }
+    const values: unknown[] = [];
     const conditions = [];
-    for (const name of key.map(joinTokens)) {
-      const value = row[columns.map(joinTokens).map(removeQuotes).indexOf(removeQuotes(name))];
-      if (value === undefined || value[1] !== value[0] + 1 || !CONSTANT.test(joinTokens(value))) {
-        return undefined;
+    for (const row of rows.slice(0, MAX_UPSERT_ROW_COUNT)) {
+      for (const key of keys) {
+        const constants = key.map((name) => this.#findKeyValue(row[columns.indexOf(name)] ?? []));
+        if (constants.every((constant) => constant !== undefined)) {
+          const terms = key.map(
+            (name, part) => `${quoteName(name)} = $${String(values.push(constants[part]))}`,
+          );
+          conditions.push(terms.join(" AND "));
+        }
       }
-      // An insert casts a number to the column's type, and a comparison casts only a string.
-      const sql = this.#formatRange(value, values);
-      conditions.push(`${name} = ${/^\d+$/.test(sql) ? `'${String(BigInt(sql))}'` : sql}`);
     }
-    return this.tokens[index] === "do"
-      ? `FROM ${tableSql} WHERE ${conditions.join(" AND ")}`
+    return this.tokens[index] === "do" && conditions.length > 0
+      ? { sql: `FROM ${tableSql} WHERE ${conditions.join(" OR ")}`, values }
       : undefined;
+  }
+
+  /**
+   * Returns the value for an untyped parameter. An insert casts a number to the column's type, and a
+   * comparison casts only a string.
+   */
+  #findKeyValue([constant = "", ...cast]: string[]): unknown {
+    if (!CONSTANT.test(constant) || !KEY_CAST.test(cast.join(" "))) {
+      return undefined;
+    } else if (constant.startsWith("$")) {
+      return this.#getValue(constant);
+    }
+    return constant.startsWith("'")
+      ? constant.slice(1, -1).replaceAll("''", "'")
+      : String(BigInt(constant));
   }
 
   /** Returns the original text. It renumbers the parameters, and appends them to `values`. */
@@ -223,22 +292,22 @@ export class RowStatement {
   #splitRange([startIndex, endIndex]: Range, separator: string): Range[] {
     const ranges: Range[] = [];
     while (startIndex < endIndex) {
-      const separatorIndex = Math.min(endIndex, this.#findToken([separator], startIndex));
+      const separatorIndex = this.#findToken([separator], startIndex, endIndex);
       ranges.push([startIndex, separatorIndex]);
       startIndex = separatorIndex + 1;
     }
     return ranges;
   }
 
-  /** Returns the first index of one of `keywords` outside parentheses, or the number of tokens. */
-  #findToken(keywords: string[], startIndex: number): number {
-    for (let index = startIndex, depth = 0; index < this.tokens.length; index++) {
+  /** Returns the first index of one of `keywords` outside parentheses, or else `endIndex`. */
+  #findToken(keywords: string[], startIndex: number, endIndex = this.tokens.length): number {
+    for (let index = startIndex, depth = 0; index < endIndex; index++) {
       const token = this.tokens[index] ?? "";
       if (depth === 0 && keywords.includes(token)) {
         return index;
       }
       depth += Number(token === "(" || token === "[") - Number(token === ")" || token === "]");
     }
-    return this.tokens.length;
+    return endIndex;
   }
 }

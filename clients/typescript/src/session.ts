@@ -246,7 +246,7 @@ export class BranchSession implements OpenBranch {
     try {
       await this.#saveSettings(localSettingNames, transaction.previousSettings);
       const result = await (localSettingNames.includes(undefined)
-        ? this.#runWithSettingLog(query, values, transaction.previousSettings)
+        ? this.#runWithSettingLog(effects, query, values, transaction.previousSettings)
         : this.#runCheckedQuery(effects, query, values));
       // After a failure, the server accepts only an empty script or a rollback to a savepoint.
       transaction.hasFailedQuery &&= effects.statementCount === 0;
@@ -402,6 +402,7 @@ export class BranchSession implements OpenBranch {
 
   /** Runs a query that computes names of local settings, and adds their previous values to `settings`. */
   async #runWithSettingLog(
+    effects: ScriptEffects,
     query: unknown,
     values: unknown,
     settings: Map<string, unknown>,
@@ -425,6 +426,7 @@ export class BranchSession implements OpenBranch {
     }
     // The name of a prepared statement belongs to the original text.
     const result = await this.#branch.runQuery({ ...config, text, name: undefined }, parameters);
+    this.#lostUpdates.recordEffects(config.text, effects);
     const [row] = await this.#runInternalQuery(SETTING_LOG_SQL);
     for (const [name, value] of JSON.parse(String(row?.entries)) as [string, unknown][]) {
       if (!settings.has(name)) {

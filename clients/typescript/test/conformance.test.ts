@@ -539,6 +539,8 @@ for (const firstSql of ["SELECT 1", "SELECT FROM entry FOR UPDATE"]) {
 const CONCURRENT_DEBIT = "concurrent debit";
 const QUERY_SQL = "SELECT amount FROM entry WHERE name = $1";
 const REPLACE_SQL = "UPDATE entry SET amount = 5 WHERE name = $1";
+const OWN_DEBIT_SQL = "UPDATE entry SET amount = amount - 1 WHERE name = $1";
+const UPSERT_ACTION = "DO UPDATE SET amount = excluded.amount";
 
 async function runBesideDebit(pool: pg.Pool, statements: string[]): Promise<void> {
   await useClient(pool, async (client) => {
@@ -576,6 +578,12 @@ for (const [query = "", ...writes] of [
     QUERY_SQL,
     "INSERT INTO entry (name, amount) VALUES ($1, 5) ON CONFLICT (name) DO UPDATE SET amount = excluded.amount",
   ],
+  [QUERY_SQL, `INSERT INTO entry VALUES ($1, 5) ON CONFLICT (name) ${UPSERT_ACTION}`],
+  [
+    QUERY_SQL,
+    `INSERT INTO entry AS e (amount, name) VALUES (DEFAULT, 'it''s'), (5, $1::text) ON CONFLICT ON CONSTRAINT entry_pkey ${UPSERT_ACTION}`,
+  ],
+  [QUERY_SQL, "BEGIN", "SAVEPOINT a", OWN_DEBIT_SQL, "ROLLBACK TO a", REPLACE_SQL],
 ]) {
   test(`a stale value is not replaced: ${query} | ${writes.join(" | ")}`, async () => {
     const { failure, rows } = await observeRun("global", (pool) =>
@@ -635,6 +643,121 @@ for (const isStale of [false, true]) {
   });
 }
 
+const CONFLICT_MESSAGE = /another transaction has changed/;
+
+/** Creates the table `item` with one row. `typeSql` is the type of its `id`, and `valueSql` the value. */
+async function createItem(typeSql: string, valueSql: string): Promise<void> {
+  await observer.query(`
+    DROP TABLE IF EXISTS item;
+    CREATE TABLE item (id ${typeSql} PRIMARY KEY, amount int, note text, due_at timestamptz);
+    INSERT INTO item VALUES (${valueSql}, 9, '', '2020-01-02 03:04:05.678901+00')`);
+}
+
+/** Runs `statements` in a global transaction, and `concurrentSql` in another session after the first. */
+async function findFailure(statements: string[], concurrentSql = ""): Promise<string> {
+  const { failure } = await observeRun("global", async (pool) => {
+    await runBesideDebit(pool, statements.slice(0, 1));
+    await observer.query(concurrentSql);
+    await runBesideDebit(pool, statements.slice(1));
+  });
+  return failure ?? "a commit";
+}
+
+test("keys of type date and enum, and timestamp values, are checked", async () => {
+  await observer.query("CREATE TYPE currency AS ENUM ('EUR')");
+  for (const [typeSql, valueSql] of [
+    ["date", "'2020-01-02'"],
+    ["currency", "'EUR'"],
+  ] as const) {
+    await createItem(typeSql, valueSql);
+    const statements = ["SELECT * FROM item", "UPDATE item SET amount = 5, due_at = '2021-01-01'"];
+    assert.equal(await findFailure(statements), "a commit");
+    for (const assignment of ["amount = 8", "due_at = now()"]) {
+      assert.match(
+        await findFailure(statements, `UPDATE item SET ${assignment}`),
+        CONFLICT_MESSAGE,
+      );
+    }
+  }
+});
+
+test("timestamp keys within one millisecond, or another time zone, cause no conflict", async () => {
+  await createItem("timestamp", "'2020-01-02 00:00:00.000001'");
+  await observer.query("INSERT INTO item VALUES ('2020-01-02 00:00:00.000002', 7)");
+  assert.equal(await findFailure(["SELECT * FROM item", "UPDATE item SET amount = 5"]), "a commit");
+  await createItem("int", "1");
+  const { failure } = await observeRun("global", async (pool) => {
+    const types = { getTypeParser: () => String } as pg.CustomTypesConfig;
+    await pool.query({ text: "SELECT * FROM item", types });
+    await runBesideDebit(pool, [
+      "BEGIN",
+      "SET LOCAL TIME ZONE 'Asia/Tokyo'",
+      "UPDATE item SET due_at = '2021-01-01'",
+      "COMMIT",
+    ]);
+  });
+  assert.equal(failure, undefined);
+});
+
+test("an update is checked after an own write of another column, or with a subquery or a function", async () => {
+  await createItem("int", "1");
+  for (const writes of [
+    ["UPDATE item SET note = 'a'", "UPDATE item SET amount = 5"],
+    ["UPDATE item SET amount = 5, note = (SELECT name FROM entry) WHERE id = 1"],
+    ["UPDATE item SET amount = 5, note = initcap('a') WHERE id = 1"],
+  ]) {
+    const statements = ["SELECT * FROM item", ...writes];
+    assert.equal(await findFailure(statements), "a commit");
+    assert.match(await findFailure(statements, "UPDATE item SET amount = 8"), CONFLICT_MESSAGE);
+  }
+});
+
+test("a change by the branch's own trigger, view, routine or cascade is no conflict", async () => {
+  await createItem("int", "1");
+  await observer.query(`
+    CREATE TABLE quota (size int PRIMARY KEY);
+    INSERT INTO quota SELECT generate_series(5, 9);
+    ALTER TABLE item ADD FOREIGN KEY (amount) REFERENCES quota ON UPDATE CASCADE;
+    CREATE TABLE sale (id int);
+    CREATE FUNCTION debit_item() RETURNS trigger LANGUAGE plpgsql
+      AS 'BEGIN UPDATE item SET amount = 6; RETURN NULL; END';
+    CREATE TRIGGER debit AFTER INSERT ON sale FOR EACH ROW EXECUTE FUNCTION debit_item();
+    CREATE FUNCTION reset_item() RETURNS void LANGUAGE sql AS 'UPDATE item SET amount = 7';
+    CREATE VIEW item_total AS SELECT amount AS total FROM item`);
+  const runAfterWrite = (write: string) =>
+    findFailure(["SELECT * FROM item", write, "UPDATE item SET amount = 5"]);
+  assert.equal(await runAfterWrite("UPDATE quota SET size = 10 WHERE size = 9"), "a commit");
+  await observer.query("DROP TABLE quota CASCADE");
+  for (const write of [
+    "INSERT INTO sale VALUES (1)",
+    "SELECT reset_item()",
+    "UPDATE item_total SET total = 8",
+  ]) {
+    assert.equal(await runAfterWrite(write), "a commit", write);
+  }
+  await observer.query("DROP VIEW item_total");
+});
+
+test("the check's queries and parser calls do not grow with the product of reads and rows", async (context) => {
+  const rowCount = 100;
+  await createItem("int", "0");
+  await observer.query(`INSERT INTO item SELECT generate_series(1, ${rowCount - 1}), 9`);
+  const parseText = context.mock.fn(String);
+  const types = { getTypeParser: () => parseText } as pg.CustomTypesConfig;
+  const { failure } = await observeRun("global", async (pool) => {
+    for (let id = 0; id < rowCount; id++) {
+      await pool.query({ text: "SELECT id, amount FROM item WHERE id = $1", values: [id], types });
+    }
+    await pool.query("UPDATE item SET amount = amount - 1");
+    parseText.mock.resetCalls();
+    const { mock } = context.mock.method(pg.Client.prototype, "query");
+    await pool.query("UPDATE item SET amount = 5");
+    assert.ok(mock.callCount() <= 4, `${mock.callCount()} queries`);
+    assert.ok(parseText.mock.callCount() <= 2 * rowCount, `${parseText.mock.callCount()} calls`);
+  });
+  assert.equal(failure, undefined);
+});
+
 test("a lazy query runs in the scope of the function that returns it", async () => {
   const entry = pgTable("entry", { name: text() });
   const { rows } = await observeRun("local", async (pool) => {
@@ -657,8 +780,6 @@ test("a lazy query runs in the scope of the function that returns it", async () 
   assert.deepEqual(rows, ["audit 0", ...INITIAL_ROWS]);
 });
 
-const OWN_DEBIT_SQL = "UPDATE entry SET amount = amount - 1 WHERE name = $1";
-
 for (const statements of [
   [QUERY_SQL, REPLACE_SQL, QUERY_SQL, REPLACE_SQL],
   [QUERY_SQL, CONCURRENT_DEBIT, OWN_DEBIT_SQL],
@@ -669,6 +790,13 @@ for (const statements of [
   [QUERY_SQL, CONCURRENT_DEBIT, "UPDATE tenant.entry SET amount = 5 WHERE name = $1"],
   ["SELECT name, amount + 1 AS amount FROM entry", CONCURRENT_DEBIT, REPLACE_SQL],
   [QUERY_SQL, OWN_DEBIT_SQL, REPLACE_SQL],
+  [QUERY_SQL, "DELETE FROM entry", "INSERT INTO entry VALUES ($1, 1)", REPLACE_SQL],
+  [QUERY_SQL, "UPDATE entry SET name = 'a'", "INSERT INTO entry VALUES ($1, 1)", REPLACE_SQL],
+  [
+    QUERY_SQL,
+    CONCURRENT_DEBIT,
+    `INSERT INTO entry VALUES (7, 1), (1.5, 2), (lower('A'), 3), ('b'::varchar, 4) ON CONFLICT (name) ${UPSERT_ACTION}`,
+  ],
   [
     QUERY_SQL,
     "INSERT INTO entry (name, amount) VALUES (42, 5) ON CONFLICT (name) DO UPDATE SET amount = 5",
