@@ -301,5 +301,5 @@ components:
               code: { type: string }
               transactionId:
                 $ref: "#/components/schemas/TransactionId"
-                description: With DUPLICATE_KEY, the transaction that has committed.
+                description: With DUPLICATE_KEY or COMMIT_NOT_VISIBLE, the transaction that has committed.
               message: { type: string }

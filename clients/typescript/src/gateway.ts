@@ -1,7 +1,12 @@
 import net from "node:net";
 import tls from "node:tls";
 import { Connection, type HttpResponse } from "./connection.js";
-import { DuplicateTransactionError, QuorateError, TryRejectedError } from "./errors.js";
+import {
+  CommitNotVisibleError,
+  DuplicateTransactionError,
+  QuorateError,
+  TryRejectedError,
+} from "./errors.js";
 
 /** The gateway closes an idle connection after 30 s, so a request does not use an older one than this. */
 const IDLE_TIMEOUT_MS = 10_000;
@@ -59,6 +64,8 @@ export class Gateway {
     };
     if (code === "DUPLICATE_KEY") {
       throw new DuplicateTransactionError(transactionId, message);
+    } else if (code === "COMMIT_NOT_VISIBLE" && path !== "commit") {
+      throw new CommitNotVisibleError(transactionId, new QuorateError(code, message));
     }
     throw code === "TRY_REJECTED" ? new TryRejectedError(message) : new QuorateError(code, message);
   }

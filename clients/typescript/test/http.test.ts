@@ -212,6 +212,25 @@ test("a commit is reported only once it is visible", async () => {
   }
 });
 
+test("an outcome query or a repeated key names a commit that is not visible", async () => {
+  const url = await startService((request, response) => {
+    request.resume();
+    response.statusCode = 504;
+    response.end(JSON.stringify({ code: "COMMIT_NOT_VISIBLE", transactionId: "7" }));
+  });
+  const client = new Quorate({ gatewayUrl: url });
+  const expected = { name: "CommitNotVisibleError", transactionId: "7" };
+  try {
+    await assert.rejects(client.queryOutcome("7"), expected);
+    await assert.rejects(
+      client.runTransaction({ ...OPTIONS, key: "a" }, async () => "result"),
+      expected,
+    );
+  } finally {
+    client.close();
+  }
+});
+
 test("the clone of a participant's response lives as long as that response", async (context) => {
   setFlagsFromString("--expose-gc");
   const collectGarbage = runInNewContext("gc") as () => void;

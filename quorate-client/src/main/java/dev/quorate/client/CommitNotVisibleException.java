@@ -6,9 +6,9 @@ import java.util.List;
 
 /**
  * The transaction has committed, but a database in prepared mode has not applied it within the
- * request timeout, so a query there can still return the old rows. Call {@link
- * GlobalTransaction#commit} again to wait longer. It extends {@link OutcomeUnknownException}, whose
- * handlers neither repeat the business action nor report a rollback.
+ * request timeout, so a query there can still return the old rows. Repeat the call to wait longer.
+ * It extends {@link OutcomeUnknownException}, whose handlers neither repeat the business action nor
+ * report a rollback.
  */
 public final class CommitNotVisibleException extends OutcomeUnknownException {
   private static final long serialVersionUID = 1;

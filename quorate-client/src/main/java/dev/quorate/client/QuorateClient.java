@@ -78,6 +78,8 @@ public interface QuorateClient extends AutoCloseable {
    *
    * @param key 1 to 1,024 characters; all services of the cluster share one namespace
    * @throws DuplicateTransactionException if a transaction with {@code key} has committed
+   * @throws CommitNotVisibleException instead, if a database in prepared mode has not applied that
+   *     commit within the request timeout
    * @throws QuorateException with {@link ErrorCode#LOCK_WAIT_TIMEOUT} if one is still undecided,
    *     and with another code if the key's group does not accept it; the call is safe to repeat
    */
@@ -115,6 +117,8 @@ public interface QuorateClient extends AutoCloseable {
   /**
    * Reads a transaction's logged outcome, as after an {@link OutcomeUnknownException}.
    *
+   * @throws CommitNotVisibleException if it has committed, but a database in prepared mode has not
+   *     applied it within the request timeout
    * @throws QuorateException if its home group does not answer within the request timeout
    */
   Outcome queryOutcome(long transactionId);

@@ -34,7 +34,8 @@ final class GatewayException extends RuntimeException {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case GatewayException converted -> converted;
-      case CommitNotVisibleException _ -> new GatewayException(504, "COMMIT_NOT_VISIBLE", message);
+      case CommitNotVisibleException _ ->
+          new GatewayException(504, "COMMIT_NOT_VISIBLE", message, failure);
       case OutcomeUnknownException unknown
           when unknown.getCause() instanceof QuorateException refusal
               && refusal.getCode() == ErrorCode.PERMISSION_DENIED ->
@@ -56,6 +57,9 @@ final class GatewayException extends RuntimeException {
 
   JsonNode formatBody() {
     ObjectNode body = Json.createObject().put("code", code).put("message", getMessage());
+    if (getCause() instanceof CommitNotVisibleException invisible) {
+      return body.put("transactionId", TransactionIds.format(invisible.getTransactionId()));
+    }
     return getCause() instanceof DuplicateTransactionException duplicate
         ? body.put("transactionId", TransactionIds.format(duplicate.getTransactionId()))
         : body;

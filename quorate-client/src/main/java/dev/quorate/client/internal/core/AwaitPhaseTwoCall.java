@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.core;
 
-import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.AwaitPhaseTwoRequest;
 import dev.quorate.protocol.wire.Reply;
@@ -12,26 +11,28 @@ import java.util.concurrent.TimeUnit;
 
 /** Waits until a resource has applied a commit, so that its prepared writes are visible (P6). */
 final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
-  private final TransactionContext context;
+  private final long transactionId;
+  private final long signature;
   private final ResourceRoute resource;
   private final int waitMs;
 
   private AwaitPhaseTwoCall(
-      Dispatcher dispatcher, TransactionContext context, ResourceRoute resource) {
+      Dispatcher dispatcher, long transactionId, long signature, ResourceRoute resource) {
     super(resource.groupId(), dispatcher.getRequestTimeoutNanos());
-    this.context = context;
+    this.transactionId = transactionId;
+    this.signature = signature;
     this.resource = resource;
     waitMs = (int) TimeUnit.NANOSECONDS.toMillis(dispatcher.getRequestTimeoutNanos());
   }
 
   /** Returns whether all of {@code names} have applied it in time. The future never fails. */
   static CompletableFuture<Boolean> awaitResources(
-      Dispatcher dispatcher, TransactionContext context, List<ResourceName> names) {
+      Dispatcher dispatcher, long transactionId, long signature, List<ResourceName> names) {
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
     for (ResourceName name : names) {
       result =
           result.thenCombine(
-              new AwaitPhaseTwoCall(dispatcher, context, dispatcher.getRoute(name))
+              new AwaitPhaseTwoCall(dispatcher, transactionId, signature, dispatcher.getRoute(name))
                   .submitTo(dispatcher)
                   .exceptionally(failure -> false),
               Boolean::logicalAnd);
@@ -52,7 +53,7 @@ final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
 
   @Override
   long getTransactionId() {
-    return context.getTransactionId();
+    return transactionId;
   }
 
   @Override
@@ -63,7 +64,7 @@ final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
             .setRequestId(requestId)
             .setResourceId(resource.id())
             .setTransactionId(getTransactionId())
-            .setTransactionSignature(context.getSignature())
+            .setTransactionSignature(signature)
             .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()))
             .build());
   }

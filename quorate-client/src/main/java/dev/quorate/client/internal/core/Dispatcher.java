@@ -38,6 +38,7 @@ final class Dispatcher {
 
   private final QueueDelayGauge queueDelay = new QueueDelayGauge();
   private final BeginThrottle beginThrottle = new BeginThrottle();
+  private final CommitVisibility commitVisibility = new CommitVisibility();
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -110,6 +111,10 @@ final class Dispatcher {
 
   ResourceRoute getRoute(ResourceName name) {
     return view.getRoute(name);
+  }
+
+  CommitVisibility getCommitVisibility() {
+    return commitVisibility;
   }
 
   MoveFollower getMoveFollower() {

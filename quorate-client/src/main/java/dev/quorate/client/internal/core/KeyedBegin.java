@@ -173,8 +173,16 @@ final class KeyedBegin {
           }
         }
         case COMMITTED ->
-            result.completeExceptionally(
-                new DuplicateTransactionException(key.value(), reply.getTransactionId()));
+            dispatcher
+                .getCommitVisibility()
+                .awaitVisibility(
+                    dispatcher,
+                    reply.getTransactionId(),
+                    () ->
+                        result.completeExceptionally(
+                            new DuplicateTransactionException(
+                                key.value(), reply.getTransactionId())),
+                    result::completeExceptionally);
         case UNDECIDED, ROLLED_BACK, EXPIRED -> repeatBegin(reply);
         default -> {
           handleFailure(WireConversions.convertRefusal("Begin in group " + groupId, reply));

@@ -5,10 +5,13 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OutcomeRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
 
 /** A linearizable read of a transaction's outcome. */
 final class OutcomeCall extends FutureCall<Outcome> {
   private final long transactionId;
+  private @Nullable Dispatcher dispatcher;
 
   OutcomeCall(long transactionId, long timeoutNanos) {
     super(TransactionIds.getGroupId(transactionId), timeoutNanos);
@@ -17,6 +20,7 @@ final class OutcomeCall extends FutureCall<Outcome> {
 
   @Override
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    this.dispatcher = dispatcher;
     if (TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()) {
       super.routeToGroup(dispatcher, nowNanos);
     } else {
@@ -32,6 +36,21 @@ final class OutcomeCall extends FutureCall<Outcome> {
             .setRequestId(requestId)
             .setTransactionId(transactionId)
             .build());
+  }
+
+  @Override
+  void handleReply(Reply reply) {
+    if (dispatcher != null && reply.getStatus() == Status.COMMITTED) {
+      dispatcher
+          .getCommitVisibility()
+          .awaitVisibility(
+              dispatcher,
+              transactionId,
+              () -> getResult().complete(Outcome.COMMITTED),
+              this::handleFailure);
+    } else {
+      super.handleReply(reply);
+    }
   }
 
   @Override

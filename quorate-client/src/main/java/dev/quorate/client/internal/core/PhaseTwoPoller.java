@@ -50,6 +50,7 @@ final class PhaseTwoPoller {
 
   void addHandler(PhaseTwoHandler handler) {
     handlers.add(handler);
+    dispatcher.getCommitVisibility().addHandler(resource.name(), handler);
     if (handlers.size() == 1) {
       dispatcher.submit(new PollCall(null, session.getConnectionEpoch()));
     }
@@ -58,6 +59,7 @@ final class PhaseTwoPoller {
   /** Removes {@code handler} and returns whether the poller still runs. */
   boolean removeHandler(PhaseTwoHandler handler) {
     handlers.remove(handler);
+    dispatcher.getCommitVisibility().removeHandler(resource.name(), handler);
     if (handlers.isEmpty()) {
       // Only the end of its connection withdraws a poll, and returns a batch to the leader.
       session.removeCalls(call -> call.isLongPoll() && resource.equals(call.getResource()));

@@ -181,9 +181,16 @@ final class TransactionHandle implements GlobalTransaction {
     }
     // A request with a cause succeeds too, if an earlier one has committed.
     RollbackCause cause = isExpired() ? RollbackCause.TIMED_OUT : null;
+    List<ResourceName> preparedResources = receipts.listPreparedResources();
+    if (!preparedResources.isEmpty()) {
+      dispatcher
+          .getCommitVisibility()
+          .addCommit(getId(), context.getSignature(), preparedResources);
+    }
     CompletableFuture<Void> decision =
         decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : cause, Status.COMMITTED);
-    List<ResourceName> preparedResources = receipts.listPreparedResources();
+    // A branch of another thread may have voted before the decision's request.
+    preparedResources = receipts.listPreparedResources();
     return preparedResources.isEmpty() ? decision : awaitVisibility(decision, preparedResources);
   }
 
@@ -195,15 +202,20 @@ final class TransactionHandle implements GlobalTransaction {
         decision.whenComplete(
             (ignored, failure) -> {
               if (failure != null) {
+                if (failure instanceof TransactionRolledBackException) {
+                  dispatcher.getCommitVisibility().removeCommit(getId());
+                }
                 result.completeExceptionally(failure);
                 return;
               }
               var unusedWait =
-                  AwaitPhaseTwoCall.awaitResources(dispatcher, context, resources)
+                  AwaitPhaseTwoCall.awaitResources(
+                          dispatcher, getId(), context.getSignature(), resources)
                       .thenAccept(
                           isApplied -> {
                             hasInvisibleWrites = !isApplied;
                             if (isApplied) {
+                              dispatcher.getCommitVisibility().removeCommit(getId());
                               result.complete(null);
                             } else {
                               result.completeExceptionally(

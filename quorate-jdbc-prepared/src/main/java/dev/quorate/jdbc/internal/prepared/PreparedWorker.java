@@ -52,6 +52,8 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
   private final List<Helper> helpers = new ArrayList<>();
   private final Fence mainFence;
   private final AtomicBoolean isUnlockScheduled = new AtomicBoolean();
+  private final VisibilityWaits visibilityWaits =
+      new VisibilityWaits(() -> listPrepared().keySet());
 
   /**
    * Rows that nothing reads any more. Deleting them together saves a sync per batch, and a crash
@@ -114,6 +116,11 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
   @Override
   public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
     return CompletableFuture.supplyAsync(() -> executeBatch(batch), executor);
+  }
+
+  @Override
+  public CompletionStage<Boolean> awaitVisibility(long transactionId, Duration timeout) {
+    return visibilityWaits.awaitEnd(transactionId, timeout);
   }
 
   @Override

@@ -48,8 +48,9 @@ class PreparedBranchTest extends PreparedEngineTest {
 
     CompletableFuture<Void> deliveries = instance.holdDeliveries();
     CompletableFuture<Void> commit = transaction.commitAsync();
-    createWait()
-        .until(() -> instance.client.queryOutcome(transaction.getId()) == Outcome.COMMITTED);
+    try (QuorateClient observer = TestCluster.connectClient()) {
+      createWait().until(() -> observer.queryOutcome(transaction.getId()) == Outcome.COMMITTED);
+    }
     assertThat(commit).isNotDone();
     deliveries.complete(null);
     commit.join();

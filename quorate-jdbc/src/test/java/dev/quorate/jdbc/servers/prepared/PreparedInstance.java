@@ -19,9 +19,11 @@ import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import javax.sql.DataSource;
@@ -125,7 +127,19 @@ final class PreparedInstance implements AutoCloseable {
             return invocation.call();
           }
           handler = (PhaseTwoHandler) arguments[1];
-          return client.openResource((ResourceName) arguments[0], this::receiveBatch);
+          return client.openResource(
+              (ResourceName) arguments[0],
+              new PhaseTwoHandler() {
+                @Override
+                public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
+                  return receiveBatch(batch);
+                }
+
+                @Override
+                public CompletionStage<Boolean> awaitVisibility(long id, Duration timeout) {
+                  return handler.awaitVisibility(id, timeout);
+                }
+              });
         });
   }
 
