@@ -28,27 +28,28 @@ class PreparedRebindTest extends PreparedEngineTest {
             DataSourceOptions.builder().disableStrictMode().build());
     GlobalTransaction transaction = instance.beginTransaction();
     instance.execute(transaction.getContext(), "SELECT * FROM stock");
-    try (Connection writer = instance.dataSource.getConnection()) {
+    try (PreparedInstance previous = instance;
+        Connection writer = previous.dataSource.getConnection()) {
       writer.setAutoCommit(false);
       TransactionContext.runLocal(() -> Queries.executeSql(writer, OTHER_DEBIT_SQL));
-      try (PreparedInstance bound = rebindToNewDatabase()) {
-        for (String sql : new String[] {"DELETE FROM stock WHERE id = 0", "SELECT * FROM stock"}) {
-          createWait()
-              .untilAsserted(
-                  () -> {
-                    try (Connection connection = instance.dataSource.getConnection()) {
-                      assertThatThrownBy(() -> Queries.executeSql(connection, sql))
-                          .hasMessageContaining("WRONG_DATABASE");
-                    }
-                  });
-        }
-        assertThatThrownBy(writer::commit).hasMessageContaining("WRONG_DATABASE");
-        assertThatThrownBy(() -> instance.execute(transaction.getContext(), DEBIT_SQL))
-            .hasMessageContaining("WRONG_DATABASE");
-        transaction.rollback();
-        TestCluster.waitUntilIdle(database.getName());
-        assertThat(bound.conflicts).isEmpty();
+      // It must outlive the test, because the rollback can reach an idle resource later.
+      instance = rebindToNewDatabase();
+      for (String sql : new String[] {"DELETE FROM stock WHERE id = 0", "SELECT * FROM stock"}) {
+        createWait()
+            .untilAsserted(
+                () -> {
+                  try (Connection connection = previous.dataSource.getConnection()) {
+                    assertThatThrownBy(() -> Queries.executeSql(connection, sql))
+                        .hasMessageContaining("WRONG_DATABASE");
+                  }
+                });
       }
+      assertThatThrownBy(writer::commit).hasMessageContaining("WRONG_DATABASE");
+      assertThatThrownBy(() -> previous.execute(transaction.getContext(), DEBIT_SQL))
+          .hasMessageContaining("WRONG_DATABASE");
+      transaction.rollback();
+      TestCluster.waitUntilIdle(database.getName());
+      assertThat(instance.conflicts).isEmpty();
     }
     assertThat(readQuantities()).containsExactly("10", "20");
   }
