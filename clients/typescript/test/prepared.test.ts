@@ -411,6 +411,39 @@ test("a response that ends in another request's transaction rolls both back", as
   );
 });
 
+const KNOWN_ISSUE = { todo: "expected to fail; see docs/reference/known-issues.md" };
+
+test("a write of a pool that was never wrapped ends with the rollback", KNOWN_ISSUE, async () => {
+  const otherPool = new pg.Pool(deployment.account);
+  try {
+    await assert.rejects(
+      quorate.runTransaction(OPTIONS, async (transaction) => {
+        await insertParcel("vase", otherPool);
+        transaction.markRollbackOnly("a test");
+      }),
+    );
+    assert.deepEqual(await listParcels(), []);
+  } finally {
+    await otherPool.end();
+  }
+});
+
+test("a queued callback writes in its own transaction", KNOWN_ISSUE, async () => {
+  let callback: (() => Promise<void>) | undefined;
+  const failure = assert.rejects(
+    quorate.runTransaction(OPTIONS, async (transaction) => {
+      await new Promise(
+        (resolve) => (callback = () => insertParcel("vase").then(resolve, resolve)),
+      );
+      transaction.markRollbackOnly("a test");
+    }),
+  );
+  await waitUntil(() => callback !== undefined);
+  await quorate.runTransaction(OPTIONS, async () => callback?.());
+  await failure;
+  assert.deepEqual(await listParcels(), []);
+});
+
 test("a pool of another database is refused", async () => {
   const otherPool = new pg.Pool({ ...deployment.account, database: "template1" });
   await assertRollsBack(() =>

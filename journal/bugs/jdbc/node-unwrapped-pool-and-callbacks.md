@@ -13,3 +13,6 @@
 **Tests.** "the unwrapped pool cannot write in a transaction" and "a response that ends in another request's transaction rolls both back" in `prepared.test.ts`.
 
 **Cost.** Two round trips for a query of the unwrapped pool in a transaction.
+
+A second reading did not refute this. Patching `pg.Client.prototype.query` would reach other pools of the same copy of `pg`, but could not tell a forgotten pool from a session store's.
+"a queued callback writes in its own transaction" and "a write of a pool that was never wrapped ends with the rollback" are marked `todo`, and fail.

@@ -12,4 +12,6 @@
 
 **Cost.** One round trip for a connection's first change of each name, and two for each name at a switch. A switch also ends the check of earlier reads for lost updates.
 
-**Open.** The scanner does not name a value that a routine sets, a computed name, a variable whose name has a dot, or MySQL's roles and system variables. No fix was attempted for those; `HiddenEffectTest#openConnectionsDoNotShareSystemVariablesOrComputedSettings` is expected to fail.
+A later fix added names with dots and ten common system variables of MySQL, with the test `openConnectionsDoNotShareCommonSystemVariablesOrNamesWithDots`. They are a fixed list, because a copy does not restore every variable: `timestamp` would freeze the clock, and `transaction_isolation` belongs to the branch.
+
+**Open.** The scanner does not name a value that a routine sets or a computed name, and PostgreSQL cannot list custom settings. No fix was attempted for MySQL's roles, `USE` and other system variables. `HiddenEffectTest#openConnectionsDoNotShareSystemVariablesOrComputedSettings` is expected to fail.

@@ -19,3 +19,11 @@
 **Cost.** One round trip for such a rollback, and for each MySQL table every 10 s. In Node.js, one for each distinct set of unknown functions of a client, and one at the end of a branch that has called any and has not written. A view with `FOR UPDATE` counts as a write.
 
 **Open.** A row lock also assigns a transaction id, and an aborted transaction answers no query, so these hide a view's write. MySQL has no unprivileged check.
+
+These tests of `HiddenEffectTest` are expected to fail. A second reading found no small fix for them, and built none:
+
+| Test | Possible fix, and its obstacle |
+|---|---|
+| `nonTransactionalWriteOfTriggerEndsWithRollback` | Repeating the startup's check would narrow the window for the default schema, but one new table would then stop all writes |
+| `branchWhoseViewNotifiesIsNotCommittedEarly` | The branch's locks name its views, so their definitions could be searched. Every branch that only reads would pay a query of `pg_locks` |
+| `localRollbackOfLockAndWriteBehindViewPreventsCommit` | The claim that the server cannot tell a write from a row lock is too strong: a write takes `RowExclusiveLock`, and `FOR UPDATE` does not. But the branch may hold that lock already, and every rollback after a lock would pay that query |

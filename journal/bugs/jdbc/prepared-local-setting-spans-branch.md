@@ -13,3 +13,5 @@
 **Cost.** Two round trips for each such setting, and up to two catalog queries in a branch that has written.
 
 **Open.** PostgreSQL cannot fire only some of a trigger's events, so earlier triggers get a setting that follows a write.
+
+`HiddenEffectTest#deferredTriggerDoesNotGetSettingThatFollowsLaterWrite` is expected to fail. Firing the triggers at every local commit would fix it, but was not built: every writing local transaction would pay a round trip, and deferred constraints would no longer span the branch.

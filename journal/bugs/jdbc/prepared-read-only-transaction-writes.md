@@ -11,3 +11,5 @@
 **Tests.** `SessionConformanceTest#readOnlyTransactionCannotWrite`, `PreparedBranchTest#functionCannotWriteInReadOnlyTransaction`, `HiddenEffectTest#routineCannotWriteInReadOnlyTransactionOfMysql`.
 
 **Cost.** Two round trips for each such routine on PostgreSQL, and two for each such local transaction on MySQL.
+
+**Open.** `HiddenEffectTest#routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode` is expected to fail. Comparing the counters at the next statement or the prepare would work, but was not built: each read-only query with an uncommon built-in function would pay two round trips.

@@ -43,6 +43,7 @@ cast aborts it. A deferred constraint would need a write, and so a transaction i
 would find only the outcome. Receipts name the resources instead, and the client asks their groups. Waiting in readers would cost every query, and miss other programs.
 
 **MySQL's lost read locks.** Refusing branches with locking reads needs a parser. Delaying this resource's writers after a restart protects the same set of writers as global locks do.
+Only the server could restore those locks before another program connects, so `MysqlPreparedTest#crashKeepsReadLocksOfBranchForOtherPrograms` is expected to fail. Likewise, only the server decides when it writes its binary log.
 
 **Strict scopes without a parser.** A local transaction without a scope is read-only, so the database refuses its writes.
 

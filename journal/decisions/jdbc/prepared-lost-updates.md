@@ -18,8 +18,8 @@ A branch's write is invisible from its local commit until its phase two. That ha
 | Remember pending writes in the process, and make a query of the same row wait | Not built. It needs no rollback, but covers neither a second instance nor a lock in Redis |
 | **Before an update that replaces a value which the application has read, lock the row and compare** | Chosen |
 
-The check needs the shape of two statements, so `RowStatement` parses plain columns of one table, and an update of one table. If its condition is not the primary key, a query with that condition first locks the rows and returns their keys. Anything else is not checked, because refusing it would refuse the SQL for which this mode exists.
-So **the fix is partial**, and `LostUpdateTest#upsertOfStaleValueIsRefused` is expected to fail.
+The check needs the shape of two statements, so `RowStatement` parses plain columns of one table, and an update or [an upsert](../../bugs/jdbc/prepared-upsert-loses-update.md) of one table. If its condition is not the primary key, a query with that condition first locks the rows and returns their keys. Anything else is not checked, because refusing it would refuse the SQL for which this mode exists.
+So **the fix is partial**, and `LostUpdateTest#procedureThatReplacesStaleValueIsRefused` is expected to fail.
 
 No check can be complete. A branch that reads a value and then calls a procedure with a number sends the same SQL whether the number replaces that value or is added to it. Refusing both would refuse correct debits under any contention.
 
@@ -33,6 +33,16 @@ A false refusal would repeat in every retry, so the check refuses only with a pr
 With the check, 45 of the 90 increments committed, and the total was 45. Under a row lock in another database, 60 did, and the total was 60. The others failed with SQLSTATE 40001, whereas all 90 commit with undo records.
 
 It costs one round trip per such update, also without a conflict, and one per entry of a batch. Two transactions that replace one value without any lock now conflict too, where the later one used to win: the check cannot tell that from the case above.
+
+### An upsert after an empty result
+
+`LostUpdateTest#upsertAfterEmptyResultIsRefused` is expected to fail. A fix is possible, but none of these was built:
+
+| Option | Obstacle |
+|---|---|
+| Lock the absent row before the upsert | PostgreSQL neither sees nor waits for the other branch's prepared insert. MySQL takes a gap lock, so first inserts of different keys would deadlock |
+| Use the upsert's update count | PostgreSQL always reports 1. Connector/J reports 1 also for an unchanged row, which is the result of two first increments |
+| After the upsert, ask a second connection whether the row is committed | It would work, but every uncontended first insert would borrow a second connection, which can exhaust a pool whose size is unknown |
 
 ## A query after a reported commit
 
@@ -48,7 +58,14 @@ An instance that cannot reach the coordinator sees the same prepared transaction
 `CommitNotVisibleException` differs from the first option in two ways. It states the outcome, and a repeated `commit()` waits again. It extends `OutcomeUnknownException` on purpose: every handler of that, in Spring and in applications of 0.4, already avoids a second execution and a report of failure.
 A sibling class would have reached their handlers for `QuorateException`, which may retry.
 
-`queryOutcome`, a repeated business key and a participant's callback still report the decision. The home group keeps only a status for a finished transaction, so they do not know which resources to wait for.
+The home group keeps only a status for a finished transaction, so `queryOutcome`, a repeated business key and a participant's callback do not learn which resources to wait for:
+
+| Option | Verdict |
+|---|---|
+| Store the prepared resources with each outcome | Not built. It is the only complete fix, but changes the log, the snapshots and the memory of each retained outcome |
+| Ask the leaders of all resources that the client has seen in receipts | Not built. That request needs the transaction's signature, which an outcome query lacks, and a new instance has seen no receipt |
+| Answer UNDECIDED until the commit is visible | Not built. It would contradict another client's earlier COMMITTED |
+| **Wait for what the client knows: its own commits, and its own databases** | [Chosen](../../bugs/jdbc/prepared-outcome-precedes-visibility.md). It needs no change of the protocol |
 
 ## The check in Node.js
 
@@ -56,7 +73,7 @@ A sibling class would have reached their handlers for `QuorateException`, which 
 
 | Difference from Java | Reason |
 |---|---|
-| The row's `xmin` tells whether the change is the branch's own | A second connection could exhaust a pool whose size the SDK does not know. A row that the branch wrote after the other commit is therefore not checked |
+| The row's `xmin` tells whether the change is the branch's own | A second connection could exhaust a pool whose size the SDK does not know. A row that the branch wrote after the other commit is checked only if [no own write can explain the change](../../bugs/gateway/node-check-misses-forms-of-java.md) |
 | Only the latest read counts | The supported libraries keep no entities |
 | Every returned column counts as read | A row is a plain object |
 | The catalog is queried for each such update | A cache would have to follow `search_path`. It costs a second round trip |

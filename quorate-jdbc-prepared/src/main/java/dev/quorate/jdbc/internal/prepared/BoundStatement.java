@@ -2,10 +2,12 @@ package dev.quorate.jdbc.internal.prepared;
 
 import java.lang.reflect.Method;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ record BoundStatement(
     Map<Integer, DriverCall> parameters,
     Map<String, DriverCall> settings,
     RowStatement.@Nullable Source filter) {
+  static final int MAX_BINARY_KEY_LENGTH = 64;
+
+  private static final Pattern FRACTION = Pattern.compile("-?\\d++[.E][-+E\\d]++");
   private static final Method SET_OBJECT = findSetter(int.class, Object.class);
   private static final Method SET_TYPED_OBJECT = findSetter(int.class, Object.class, int.class);
 
@@ -44,19 +50,78 @@ record BoundStatement(
   Map<String, String> formatKey() {
     Map<String, String> key = new HashMap<>();
     for (Map.Entry<String, RowStatement.Constant> condition : shape.conditions().entrySet()) {
-      String sql = condition.getValue().sql();
-      DriverCall setter = parameters.get(condition.getValue().parameterIndex());
-      Object value = sql.replace("'", "");
-      if (sql.equals("?")) {
-        boolean isSet = setter != null && !setter.method().getName().equals("setNull");
-        value = isSet && setter != null ? setter.arguments()[1] : null;
-      }
-      if (!(value instanceof String || value instanceof Number || value instanceof UUID)) {
+      Object value = findKeyValue(condition.getValue());
+      if (value == null) {
         return Map.of();
       }
-      key.put(RowStatement.normalizeName(condition.getKey()), value.toString());
+      key.put(RowStatement.normalizeName(condition.getKey()), LostUpdateCheck.formatValue(value));
     }
     return Map.copyOf(key);
+  }
+
+  /** Returns null unless the text of the value identifies it. */
+  private @Nullable Object findKeyValue(RowStatement.Constant constant) {
+    if (!constant.sql().equals("?")) {
+      return constant.sql().replace("'", "");
+    }
+    DriverCall setter = parameters.get(constant.parameterIndex());
+    if (setter == null || setter.method().getName().equals("setNull")) {
+      return null;
+    }
+    Object value = setter.arguments()[1];
+    boolean isSimple =
+        value instanceof String
+            || value instanceof Number
+            || value instanceof UUID
+            || value instanceof LocalDate
+            || (value instanceof byte[] bytes && bytes.length <= MAX_BINARY_KEY_LENGTH)
+            // The zone of a Calendar argument can select another day.
+            || (value instanceof Date && setter.arguments().length == 2);
+    return isSimple ? value : null;
+  }
+
+  /**
+   * Returns the equivalent updates of an upsert. Their keys are bound as text of the column's type:
+   * an insert converts a number for a text column, whereas a comparison fails or scans the table.
+   */
+  List<BoundStatement> splitUpsert(
+      Upsert upsert, Upsert.TableDefinition definition, boolean needsUntypedStrings) {
+    List<BoundStatement> updates = new ArrayList<>();
+    for (RowStatement update : upsert.listUpdates(shape.table(), definition)) {
+      Map<String, RowStatement.Constant> conditions = new LinkedHashMap<>();
+      Map<Integer, DriverCall> setters = new HashMap<>();
+      update
+          .conditions()
+          .forEach(
+              (column, constant) -> {
+                Object value = findKeyValue(constant);
+                // An insert would round a fraction for an integer column.
+                if (value != null && !FRACTION.matcher(value.toString()).matches()) {
+                  int index = setters.size() + 1;
+                  conditions.put(column, new RowStatement.Constant("?", index));
+                  setters.put(
+                      index,
+                      createSetter(
+                          value instanceof byte[] ? value : value.toString(), needsUntypedStrings));
+                }
+              });
+      if (conditions.size() == update.conditions().size()) {
+        updates.add(
+            new BoundStatement(
+                RowStatement.createUpdate(shape.table(), update.columns(), conditions),
+                setters,
+                settings,
+                /* filter= */ null));
+      }
+    }
+    return List.copyOf(updates);
+  }
+
+  /** {@link #queryRows} replaces the parameter's index. */
+  private static DriverCall createSetter(@Nullable Object value, boolean needsUntypedStrings) {
+    return needsUntypedStrings && value instanceof String
+        ? new DriverCall(SET_TYPED_OBJECT, new @Nullable Object[] {0, value, Types.OTHER})
+        : new DriverCall(SET_OBJECT, new @Nullable Object[] {0, value});
   }
 
   /** Returns {@code columns} of the row that the conditions select, or null unless there is one. */
@@ -105,9 +170,7 @@ record BoundStatement(
     Map<String, RowStatement.Constant> conditions = new LinkedHashMap<>();
     keyColumns.forEach(
         column -> conditions.put(column, new RowStatement.Constant("?", -conditions.size() - 1)));
-    RowStatement keyedShape =
-        new RowStatement(
-            /* isUpdate= */ true, shape.table(), shape.columns(), conditions, /* source= */ null);
+    RowStatement keyedShape = RowStatement.createUpdate(shape.table(), shape.columns(), conditions);
     String sql =
         "SELECT %s FROM %s WHERE %s LIMIT %s%s"
             .formatted(
@@ -120,13 +183,7 @@ record BoundStatement(
     for (List<@Nullable Object> key : queryRows(connection, sql, source.parameterIndexes())) {
       Map<Integer, DriverCall> setters = new HashMap<>(parameters);
       for (int index = 1; index <= key.size(); index++) {
-        Object value = key.get(index - 1);
-        setters.put(
-            -index,
-            needsUntypedStrings && value instanceof String
-                ? new DriverCall(
-                    SET_TYPED_OBJECT, new @Nullable Object[] {index, value, Types.OTHER})
-                : new DriverCall(SET_OBJECT, new @Nullable Object[] {index, value}));
+        setters.put(-index, createSetter(key.get(index - 1), needsUntypedStrings));
       }
       updates.add(
           new BoundStatement(keyedShape, setters, settings, lockClause.isEmpty() ? source : null));

@@ -88,6 +88,9 @@ final class BranchSession {
   boolean tryRecordStatement(LogicalConnection user, StatementEffects effects) {
     if (lastConnection != null && !lastConnection.equals(user)) {
       interruptedConnections.add(lastConnection);
+      if (lastConnection.isClosed() && dependents.contains(lastConnection)) {
+        settings.recordClose(lastConnection.getSettings());
+      }
     }
     lastConnection = user;
     if (effects.readsDiagnostics() && interruptedConnections.contains(user)) {
@@ -124,6 +127,7 @@ final class BranchSession {
         }
         if (isFailed ? dependents.isEmpty() && !hasRunUnknownCode : !hasOpenDependent()) {
           PooledConnections.changeAutoCommit(connection, /* isAutoCommit= */ true);
+          dependents.forEach(dependent -> settings.recordClose(dependent.getSettings()));
           settings.restoreSettings();
           PooledConnections.changeAutoCommit(connection, database.isAutoCommitDefault);
           isReusable = !database.guard.isOnFormerServer(connection);

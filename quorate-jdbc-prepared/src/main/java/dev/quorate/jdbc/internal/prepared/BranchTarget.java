@@ -93,7 +93,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       // The caller may be another connection than that of the latest statement.
       if (session == null
           || !session.isBegun()
-          || !session.settings.mayReplaceSearchPath(settings)
+          || !(session.settings.mayReplaceSearchPath(settings) || mayRedirectTriggers(settings))
           || call.equals(DriverCall.BORROW)
           || call.method().getName().equals("unwrap")) {
         prepareSession(settings);
@@ -259,6 +259,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       Objects.requireNonNull(owner).hasSetConstraints = true;
       return;
     }
+    getSession().settings.recordSqlChange(name);
     if (LocalSettings.maySelectOtherRows(name)) {
       lostUpdates.forgetRows(0);
     }
@@ -469,18 +470,18 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         throw SqlStates.createRefusal(
             "reading the generated key or the diagnostics of a statement after another connection has used the prepared branch. Use getGeneratedKeys, or run both statements in one local transaction");
       }
-      if (mayHavePendingTriggers
-          && database.dialect.abortsOnFailure()
-          && getSession().values.needsSwap(transaction.connection)) {
-        // They need the values of the connection that has written.
+      boolean hasFiredTriggers = false;
+      if (mayHavePendingTriggers && needsTriggersBeforeSwitch(transaction)) {
         LocalSettings.fireDeferredTriggers(getConnection());
-        mayHavePendingTriggers = false;
+        // After a lock, its savepoints must stay, and a rollback makes the triggers pending again.
+        mayHavePendingTriggers = transaction.access != Access.READ;
+        hasFiredTriggers = !mayHavePendingTriggers;
       }
       if (getSession().values.switchUser(transaction.connection)) {
         lostUpdates.forgetRows(0);
       }
       prepareSession(transaction.connection.getSettings());
-      boolean hasFiredTriggers = tryFireEarlierTriggers(transaction, effects);
+      hasFiredTriggers |= tryFireEarlierTriggers(transaction, effects);
       if (hasFiredTriggers || !transaction.equals(owner)) {
         startTransaction(transaction, effects);
         openTransactions.add(transaction);
@@ -500,6 +501,23 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       failBranch("a prepared branch could not run a statement");
       throw failure;
     }
+  }
+
+  /** Pending triggers need the values and the schema of the connection that has written. */
+  private boolean needsTriggersBeforeSwitch(LocalTransaction transaction) {
+    return (database.dialect.abortsOnFailure()
+            && getSession().values.needsSwap(transaction.connection))
+        || (mayRedirectTriggers(transaction.connection.getSettings())
+            && !transaction.access.mayWrite()
+            && !transaction.hasFailedStatement
+            && !transaction.hasSetConstraints);
+  }
+
+  /** Returns whether {@code settings} may change the tables that a deferred trigger finds. */
+  private boolean mayRedirectTriggers(Map<String, DriverCall> settings) {
+    return database.dialect.abortsOnFailure()
+        && (mayHavePendingTriggers || (owner != null && owner.access.mayWrite()))
+        && getSession().settings.mayChangeSchema(settings);
   }
 
   /**

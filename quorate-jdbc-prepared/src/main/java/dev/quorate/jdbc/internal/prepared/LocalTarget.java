@@ -79,6 +79,9 @@ final class LocalTarget implements Target, AutoCloseable {
     settings.applySettings(transaction.connection.getSettings());
     try {
       admitStatement(transaction, effects, /* isDriverCall= */ statement == null);
+      for (StatementEffects.SettingChange change : effects.settingChanges()) {
+        settings.recordSqlChange(change.name());
+      }
       if (!transaction.isAutoCommit || isAutoCommit) {
         return execution.runStatement();
       }

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.prepared;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayDeque;
@@ -140,8 +141,7 @@ final class LostUpdateCheck {
           columns.contains("*")
               ? result.getMetaData().getColumnName(index)
               : columns.get(index - 1);
-      if (column.isEmpty()
-          || !COMPARABLE_TYPES.contains(result.getMetaData().getColumnType(index))) {
+      if (column.isEmpty() || !isComparable(result.getMetaData(), index)) {
         return;
       }
       String text = formatValue(result.getObject(index));
@@ -168,6 +168,15 @@ final class LostUpdateCheck {
         current.values.put(RowStatement.normalizeName(column), text);
       }
     }
+  }
+
+  /** Hibernate stores a UUID in a {@code BINARY(16)} column on MySQL. */
+  private static boolean isComparable(ResultSetMetaData metadata, int index) throws SQLException {
+    int type = metadata.getColumnType(index);
+    return COMPARABLE_TYPES.contains(type)
+        || ((type == Types.BINARY || type == Types.VARBINARY)
+            && metadata.getPrecision(index) > 0
+            && metadata.getPrecision(index) <= BoundStatement.MAX_BINARY_KEY_LENGTH);
   }
 
   void setIsolation(int isolation) {
@@ -219,7 +228,10 @@ final class LostUpdateCheck {
       Connection connection, String sql, StatementEffects effects, List<BoundStatement> executions)
       throws SQLException {
     for (BoundStatement execution : executions) {
-      if (execution.shape().isUpdate()) {
+      Upsert upsert = execution.shape().upsert();
+      if (upsert != null) {
+        checkUpsert(connection, execution, upsert);
+      } else if (execution.shape().isUpdate()) {
         if (!effects.callsUnknownCode()) {
           checkRowsByPrimaryKey(connection, execution);
         }
@@ -248,6 +260,28 @@ final class LostUpdateCheck {
       row.values.forEach(rowKey::putIfAbsent);
       row.values.keySet().removeIf(column -> query.mayReturnValue(row.table, rowKey, column));
     }
+  }
+
+  private void checkUpsert(Connection connection, BoundStatement execution, Upsert upsert)
+      throws SQLException {
+    String table = execution.formatTable();
+    if (!hasReadTable(table)) {
+      return;
+    }
+    PreparedDatabase database = resource.database();
+    Upsert.TableDefinition definition = database.definitionsByTable.get(table);
+    if (definition == null) {
+      definition = database.dialect.loadTableDefinition(connection, execution.shape().table());
+      database.definitionsByTable.put(table, definition);
+    }
+    for (BoundStatement update :
+        execution.splitUpsert(upsert, definition, database.dialect.needsUntypedStrings())) {
+      checkUpdate(connection, update);
+    }
+  }
+
+  private synchronized boolean hasReadTable(String table) {
+    return rows.stream().anyMatch(row -> row.table.equals(table));
   }
 
   /** Covers an update whose condition is not the primary key, if the branch has read that key. */
@@ -452,7 +486,7 @@ final class LostUpdateCheck {
   }
 
   /** Whether MySQL's drivers return a flag or a number can depend on the query's plan. */
-  private static String formatValue(@Nullable Object value) {
+  static String formatValue(@Nullable Object value) {
     if (value instanceof Boolean flag) {
       return flag ? "1" : "0";
     }

@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -227,6 +229,33 @@ final class MysqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
+  public Upsert.TableDefinition loadTableDefinition(Connection connection, String tableSql)
+      throws SQLException {
+    List<String> columns =
+        Queries.queryRows(
+            connection,
+            "SHOW COLUMNS FROM " + tableSql + " WHERE Extra NOT LIKE '%INVISIBLE%'",
+            row -> core.quoteIdentifier(row.getString("Field")));
+    Map<String, List<String>> keysByName = new LinkedHashMap<>();
+    for (Map.Entry<String, String> part :
+        Queries.queryRows(
+            connection,
+            "SHOW KEYS FROM " + tableSql + " WHERE Non_unique = 0",
+            row ->
+                Map.entry(
+                    row.getString("Key_name"),
+                    Objects.requireNonNullElse(row.getString("Column_name"), "")))) {
+      keysByName.computeIfAbsent(part.getKey(), name -> new ArrayList<>()).add(part.getValue());
+    }
+    return new Upsert.TableDefinition(
+        columns,
+        keysByName.values().stream()
+            .filter(key -> !key.contains(""))
+            .map(key -> key.stream().map(core::quoteIdentifier).toList())
+            .toList());
+  }
+
+  @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ false);
   }
@@ -235,7 +264,10 @@ final class MysqlPreparedDialect implements PreparedDialect {
   @Override
   public SessionValues.SavedValue saveValue(Connection connection, String name, int copyIndex)
       throws SQLException {
-    String variable = "@" + core.quoteIdentifier(name);
+    String variable =
+        StatementScanner.isSystemVariable(name)
+            ? "@@session." + name.substring(1)
+            : "@" + core.quoteIdentifier(name);
     String copy = "@quorate_copy_" + copyIndex;
     Queries.executeSql(connection, "SET " + copy + " = " + variable);
     return () -> Queries.executeSql(connection, "SET " + variable + " = " + copy);

@@ -337,6 +337,29 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
+  public Upsert.TableDefinition loadTableDefinition(Connection connection, String tableSql)
+      throws SQLException {
+    String columnSql =
+        """
+        SELECT pg_catalog.quote_ident(attname) FROM pg_catalog.pg_attribute
+        WHERE attrelid = pg_catalog.to_regclass(?) AND attnum > 0 AND NOT attisdropped
+        ORDER BY attnum
+        """;
+    String keySql =
+        """
+        SELECT pg_catalog.string_agg(pg_catalog.quote_ident(attname), pg_catalog.chr(10))
+        FROM pg_catalog.pg_constraint
+        JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        WHERE conrelid = pg_catalog.to_regclass(?) AND contype IN ('p', 'u') GROUP BY conname
+        """;
+    return new Upsert.TableDefinition(
+        Queries.queryStrings(connection, columnSql, tableSql),
+        Queries.queryStrings(connection, keySql, tableSql).stream()
+            .map(key -> key.lines().toList())
+            .toList());
+  }
+
+  @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ true);
   }

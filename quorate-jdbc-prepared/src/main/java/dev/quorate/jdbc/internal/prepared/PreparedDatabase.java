@@ -54,6 +54,9 @@ public final class PreparedDatabase {
   /** The results of {@link PreparedDialect#listPrimaryKey}. */
   final Map<String, List<String>> primaryKeysByTable = new ConcurrentHashMap<>();
 
+  /** The results of {@link PreparedDialect#loadTableDefinition}. */
+  final Map<String, Upsert.TableDefinition> definitionsByTable = new ConcurrentHashMap<>();
+
   /** That of the latest server that the coordinator has accepted. */
   volatile String serverDescription = "";
 

@@ -146,6 +146,10 @@ interface PreparedDialect {
   /** Returns the quoted columns of a table's primary key. A view has none. */
   List<String> listPrimaryKey(Connection connection, String tableSql) throws SQLException;
 
+  /** Omits unique keys with a predicate or an expression. */
+  Upsert.TableDefinition loadTableDefinition(Connection connection, String tableSql)
+      throws SQLException;
+
   StatementEffects scanSql(String sql);
 
   /** Returns false if each of {@code names} is no function, or one that cannot write a table. */

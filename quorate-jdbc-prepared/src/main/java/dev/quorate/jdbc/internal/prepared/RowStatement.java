@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.prepared;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param conditions the constants to which the WHERE clause limits columns. An update has none
  *     unless they are its whole condition
  * @param source null for a query, and if a second evaluation could select other rows
+ * @param upsert null unless it is one. It then has no {@code columns} and no {@code conditions}
  */
 record RowStatement(
     boolean isUpdate,
     String table,
     List<String> columns,
     Map<String, Constant> conditions,
-    @Nullable Source source) {
+    @Nullable Source source,
+    @Nullable Upsert upsert) {
 
   /**
    * The table and the alias of an update, its condition, and the indexes of the latter's
@@ -35,9 +39,14 @@ record RowStatement(
   record Source(String tableSql, String conditionSql, List<Integer> parameterIndexes) {}
 
   /** A literal, or with {@code sql} "?" the parameter at {@code parameterIndex}. */
-  record Constant(String sql, int parameterIndex) {}
+  record Constant(String sql, int parameterIndex) {
+    /** An inserted value that is independent of the current row, but is not usable as a key. */
+    static final Constant OPAQUE = new Constant("NULL", 0);
+  }
 
-  private static final Pattern START = Pattern.compile("(?i)\\s*+(?:/\\*|SELECT\\b|UPDATE\\b)");
+  private static final Pattern START =
+      Pattern.compile(
+          "(?is)\\s*+(?:/\\*|SELECT\\b|UPDATE\\b|REPLACE\\b|INSERT\\b.*?\\b(?:DO|KEY)\\s++UPDATE\\b)");
 
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -46,6 +55,22 @@ record RowStatement(
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*+|\"[^\"]++\"|`[^`]++`");
   private static final Pattern CONSTANT = Pattern.compile("\\?|'[^']*+'|-?\\d++(?:\\.\\d++)?");
+  private static final Set<String> KEYWORD_LITERALS = Set.of("null", "true", "false");
+
+  /** A cast to one of these does not change which integer, string or UUID a key selects. */
+  private static final Set<String> KEY_TYPES =
+      Set.of(
+          "smallint",
+          "int",
+          "integer",
+          "int4",
+          "int8",
+          "bigint",
+          "text",
+          "varchar",
+          "uuid",
+          "date");
+
   private static final Set<String> TRAILING_CLAUSES = Set.of("order", "limit", "fetch", "offset");
   private static final List<String> CONDITION_ENDS =
       List.of("group", "having", "window", "order", "limit", "fetch", "offset", "for", "lock");
@@ -86,8 +111,16 @@ record RowStatement(
     return switch (parser.getKeyword(0)) {
       case "select" -> parser.parseQuery();
       case "update" -> parser.parseUpdate();
+      case "insert", "replace" -> parser.parseUpsert();
       default -> null;
     };
+  }
+
+  /** Returns an update whose whole condition is {@code conditions}. */
+  static RowStatement createUpdate(
+      String table, List<String> columns, Map<String, Constant> conditions) {
+    return new RowStatement(
+        /* isUpdate= */ true, table, columns, conditions, /* source= */ null, /* upsert= */ null);
   }
 
   /** Returns the form in which two spellings of a name are equal. */
@@ -145,7 +178,8 @@ record RowStatement(
           String.join("", tokens.subList(fromIndex + 1, tableEnd)),
           columns,
           conditions,
-          /* source= */ null);
+          /* source= */ null,
+          /* upsert= */ null);
     }
 
     /** Has no columns if it adds to one or compares a version, which the database protects. */
@@ -197,7 +231,162 @@ record RowStatement(
           String.join("", tokens.subList(1, tableEnd)),
           columns,
           conditions,
-          parseSource(setIndex, whereIndex, clauseEnd));
+          parseSource(setIndex, whereIndex, clauseEnd),
+          /* upsert= */ null);
+    }
+
+    /**
+     * Returns null unless it inserts a {@code VALUES} list, and replaces a column on a conflict.
+     */
+    @Nullable RowStatement parseUpsert() {
+      int tableEnd = findTableEnd(2);
+      if (!getKeyword(1).equals("into") || tableEnd < 0 || text.contains("??")) {
+        return null;
+      }
+      int index = getKeyword(tableEnd).equals("as") ? tableEnd + 2 : tableEnd;
+      List<String> insertedColumns = parseNameList(index);
+      index += insertedColumns.isEmpty() ? 0 : 2 * insertedColumns.size() + 1;
+      if (!getKeyword(index).equals("values") && !getKeyword(index).equals("value")) {
+        return null;
+      }
+      List<Map<Integer, Constant>> rows = new ArrayList<>();
+      index = collectInsertedRows(index, rows);
+      String rowAlias = "excluded";
+      if (getKeyword(index).equals("as")) {
+        rowAlias = normalizeName(getKeyword(index + 1));
+        index += 2;
+      }
+      List<String> conflictKey = List.of();
+      Map<String, String> sourcesByColumn = Map.of();
+      if (hasKeywords(index, "on", "duplicate", "key", "update")) {
+        sourcesByColumn = parseConflictAssignments(index + 4, rowAlias, conflictKey);
+      } else if (hasKeywords(index, "on", "conflict")) {
+        conflictKey = parseNameList(index + 2);
+        index += 2 * conflictKey.size() + 3;
+        index += hasKeywords(index - 1, "on", "constraint") ? 2 : 0;
+        if (hasKeywords(index, "do", "update", "set")) {
+          sourcesByColumn = parseConflictAssignments(index + 3, rowAlias, conflictKey);
+        }
+      }
+      return sourcesByColumn.isEmpty() && !getKeyword(0).equals("replace")
+          ? null
+          : new RowStatement(
+              /* isUpdate= */ true,
+              String.join("", tokens.subList(2, tableEnd)),
+              List.of(),
+              Map.of(),
+              /* source= */ null,
+              new Upsert(insertedColumns, rows, conflictKey, sourcesByColumn));
+    }
+
+    /**
+     * Adds the constants of each row after {@code valuesIndex}. Returns the index after the last.
+     */
+    private int collectInsertedRows(int valuesIndex, List<Map<Integer, Constant>> rows) {
+      int index = valuesIndex;
+      int parameterCount = 0;
+      while ((index == valuesIndex || getKeyword(index).equals(","))
+          && getKeyword(index + 1).equals("(")) {
+        Map<Integer, Constant> row = new HashMap<>();
+        index += 2;
+        int rowEnd = findClosingIndex(index - 1);
+        for (int columnIndex = 0; index <= rowEnd; columnIndex++) {
+          int endIndex = findToken(",", index, rowEnd);
+          int constantIndex = findKeyConstant(index, endIndex);
+          if (constantIndex >= 0) {
+            row.put(columnIndex, new Constant(tokens.get(constantIndex), parameterCount + 1));
+          } else if (isReplacement(index, endIndex)) {
+            row.put(columnIndex, Constant.OPAQUE);
+          }
+          parameterCount += Collections.frequency(tokens.subList(index, endIndex), "?");
+          index = endIndex + 1;
+        }
+        rows.add(row);
+      }
+      return index;
+    }
+
+    /** Returns {@link Upsert#sourcesByColumn}, or nothing if it adds or compares a version. */
+    private Map<String, String> parseConflictAssignments(
+        int startIndex, String rowAlias, List<String> conflictKey) {
+      int clauseEnd = findToken("returning", startIndex, tokens.size());
+      int whereIndex = findToken("where", startIndex, clauseEnd);
+      Map<String, Integer> mentionCounts = new HashMap<>();
+      for (int index = startIndex; index < clauseEnd; index++) {
+        if (!getKeyword(index + 1).equals(".") && !isInsertedValue(index, rowAlias)) {
+          mentionCounts.merge(normalizeName(tokens.get(index)), 1, Integer::sum);
+        }
+      }
+      // jOOQ assigns the key, and repeats it in the condition.
+      conflictKey.forEach(column -> mentionCounts.remove(normalizeName(column)));
+      Map<String, String> sourcesByColumn = new LinkedHashMap<>();
+      for (int index = startIndex; index < whereIndex; ) {
+        int endIndex = findToken(",", index, whereIndex);
+        while (getKeyword(index + 1).equals(".")) {
+          index += 2;
+        }
+        int sourceIndex = index + 4;
+        if (!isName(index)
+            || !getKeyword(index + 1).equals("=")
+            || mentionCounts.getOrDefault(normalizeName(tokens.get(index)), 0) > 1) {
+          return Map.of();
+        } else if (isReplacement(index + 2, endIndex)) {
+          sourcesByColumn.put(tokens.get(index), "");
+        } else if (isName(sourceIndex)
+            && isInsertedValue(sourceIndex, rowAlias)
+            && endIndex == sourceIndex + (getKeyword(sourceIndex - 1).equals("(") ? 2 : 1)) {
+          sourcesByColumn.put(tokens.get(index), tokens.get(sourceIndex));
+        }
+        index = endIndex + 1;
+      }
+      return Map.copyOf(sourcesByColumn);
+    }
+
+    private boolean isInsertedValue(int nameIndex, String rowAlias) {
+      return hasKeywords(nameIndex - 2, "values", "(")
+          || (getKeyword(nameIndex - 1).equals(".")
+              && normalizeName(getKeyword(nameIndex - 2)).equals(rowAlias));
+    }
+
+    /** Returns nothing unless {@code openingIndex} starts a list of names in parentheses. */
+    private List<String> parseNameList(int openingIndex) {
+      List<String> names = new ArrayList<>();
+      int index = openingIndex;
+      while (getKeyword(index).equals(names.isEmpty() ? "(" : ",") && isName(index + 1)) {
+        names.add(tokens.get(index + 1));
+        index += 2;
+      }
+      return getKeyword(index).equals(")") ? List.copyOf(names) : List.of();
+    }
+
+    private int findClosingIndex(int openingIndex) {
+      int depth = 0;
+      for (int index = openingIndex; index < tokens.size(); index++) {
+        depth += getKeyword(index).equals("(") ? 1 : 0;
+        depth -= getKeyword(index).equals(")") ? 1 : 0;
+        if (depth == 0) {
+          return index;
+        }
+      }
+      return tokens.size();
+    }
+
+    /** Returns the index of the range's constant, which may have a cast to a key's type, or -1. */
+    private int findKeyConstant(int startIndex, int endIndex) {
+      if (endIndex == startIndex + 6
+          && hasKeywords(startIndex, "cast", "(")
+          && isConstant(startIndex + 2)
+          && KEY_TYPES.contains(getKeyword(startIndex + 4))) {
+        return startIndex + 2;
+      }
+      boolean hasCast =
+          hasKeywords(startIndex + 1, ":", ":") && KEY_TYPES.contains(getKeyword(startIndex + 3));
+      return isConstant(startIndex) && endIndex == startIndex + (hasCast ? 4 : 1) ? startIndex : -1;
+    }
+
+    private boolean hasKeywords(int startIndex, String... keywords) {
+      return IntStream.range(0, keywords.length)
+          .allMatch(offset -> getKeyword(startIndex + offset).equals(keywords[offset]));
     }
 
     private @Nullable Source parseSource(int setIndex, int whereIndex, int endIndex) {
@@ -244,17 +433,19 @@ record RowStatement(
       for (int index = startIndex; index < endIndex; ) {
         int termEnd = findToken("and", index, endIndex);
         int nameIndex = findColumn(index, qualifier, isAlone);
+        int constantIndex = findKeyConstant(nameIndex + 2, termEnd);
         if (isEnclosed(index, termEnd)
             && !Set.of("select", "with").contains(getKeyword(index + 1))) {
           isComplete &= collectEqualities(index + 1, termEnd - 1, qualifier, isAlone, conditions);
-        } else if (termEnd == nameIndex + 3
-            && isName(nameIndex)
+        } else if (isName(nameIndex)
             && getKeyword(nameIndex + 1).equals("=")
-            && isConstant(nameIndex + 2)) {
+            && constantIndex >= 0) {
+          // A query of the check would lack the cast.
+          isComplete &= termEnd == nameIndex + 3;
           long parameterCount = tokens.subList(0, index).stream().filter("?"::equals).count();
           conditions.put(
               tokens.get(nameIndex),
-              new Constant(tokens.get(nameIndex + 2), (int) parameterCount + 1));
+              new Constant(tokens.get(constantIndex), (int) parameterCount + 1));
         } else {
           isComplete = false;
         }
@@ -265,15 +456,7 @@ record RowStatement(
 
     /** Returns whether one pair of parentheses encloses the whole range. */
     private boolean isEnclosed(int startIndex, int endIndex) {
-      int depth = 0;
-      for (int index = startIndex; index < endIndex; index++) {
-        depth += getKeyword(index).equals("(") ? 1 : 0;
-        depth -= getKeyword(index).equals(")") ? 1 : 0;
-        if (depth == 0) {
-          return index > startIndex && index == endIndex - 1;
-        }
-      }
-      return false;
+      return getKeyword(startIndex).equals("(") && findClosingIndex(startIndex) == endIndex - 1;
     }
 
     /**
@@ -340,7 +523,7 @@ record RowStatement(
             && getKeyword(startIndex + 3).equals("as")
             && isEnclosed(startIndex + 1, endIndex);
       }
-      return isConstant(startIndex)
+      return (isConstant(startIndex) || KEYWORD_LITERALS.contains(getKeyword(startIndex)))
           && (endIndex == startIndex + 1
               || (endIndex == startIndex + 4 && getKeyword(startIndex + 1).equals(":")));
     }

@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a borrowed connection the schema, catalog and other settings of the logical connection that
@@ -22,6 +24,9 @@ final class SessionSettings {
 
   /** The latest {@link DriverCall} or {@link Reset}. It is absent if the value is unknown. */
   private final Map<String, Object> appliedBySetter = new HashMap<>();
+
+  /** Restores the search path that the connection had in its pool. */
+  private @Nullable Reset schemaReset;
 
   private boolean hasSavedSearchPath;
 
@@ -79,6 +84,17 @@ final class SessionSettings {
             != (call == null ? resetsBySetter.get("setSchema") : call);
   }
 
+  /** Returns whether {@link #applySettings} may select another schema than the current one. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean mayChangeSchema(Map<String, DriverCall> callsBySetter) {
+    Object applied = appliedBySetter.get("setSchema");
+    DriverCall call = callsBySetter.get("setSchema");
+    if (call != null && applied instanceof DriverCall previous && !hasSavedSearchPath) {
+      return !Objects.equals(call.arguments()[0], previous.arguments()[0]);
+    }
+    return applied != (call == null ? resetsBySetter.get("setSchema") : call);
+  }
+
   /** Like {@link PreparedDialect#saveValue}. A later {@code setSchema} outlasts the restoration. */
   SessionValues.SavedValue saveValue(String name, int copyIndex) throws SQLException {
     SessionValues.SavedValue value = dialect.saveValue(connection, name, copyIndex);
@@ -99,10 +115,41 @@ final class SessionSettings {
     applySettings(Map.of());
   }
 
+  /**
+   * Precedes SQL that changes the setting {@code name}. A later {@code setSchema} would otherwise
+   * take that search path for the pool's, and restore it for the connection's next user.
+   */
+  void recordSqlChange(String name) throws SQLException {
+    if (name.equalsIgnoreCase("search_path")) {
+      saveInitialSchema();
+    }
+  }
+
+  /**
+   * Takes the settings of a closed connection. If its last {@code setSchema} has never run, a
+   * search path that its SQL has set must end nevertheless, so the next {@link #applySettings}
+   * resets it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void recordClose(Map<String, DriverCall> callsBySetter) {
+    DriverCall call = callsBySetter.get("setSchema");
+    if (schemaReset != null && call != null && appliedBySetter.get("setSchema") != call) {
+      resetsBySetter.put("setSchema", schemaReset);
+      appliedBySetter.remove("setSchema");
+    }
+  }
+
+  private Reset saveInitialSchema() throws SQLException {
+    if (schemaReset == null) {
+      schemaReset = dialect.saveSchema(connection);
+    }
+    return schemaReset;
+  }
+
   private Reset saveSetting(String setter) throws SQLException {
     switch (setter) {
       case "setSchema" -> {
-        return dialect.saveSchema(connection);
+        return saveInitialSchema();
       }
       case "setCatalog" -> {
         String catalog = connection.getCatalog();

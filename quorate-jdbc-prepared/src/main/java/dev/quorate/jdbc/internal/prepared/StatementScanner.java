@@ -80,6 +80,14 @@ final class StatementScanner {
           pg_sleep\
           """);
 
+  /** MySQL's system variables that a copy restores exactly, and that any account may set. */
+  private static final Set<String> RESTORABLE_VARIABLES =
+      splitWords(
+          """
+          time_zone sql_mode foreign_key_checks unique_checks sql_select_limit sql_safe_updates
+          group_concat_max_len max_execution_time lc_time_names div_precision_increment\
+          """);
+
   private static final Set<String> TARGET_PREFIXES =
       splitWords("low_priority high_priority delayed quick ignore into from");
 
@@ -171,7 +179,12 @@ final class StatementScanner {
       recordUnknownCode(); // The text of a dollar-quoted literal is then read as SQL.
     }
     int endIndex = startIndex;
-    while (endIndex < sql.length() && isWordPart(sql.charAt(endIndex))) {
+    boolean isUserVariable =
+        !isPostgresql
+            && getToken(tokens.size() - 1).equals("@")
+            && !getToken(tokens.size() - 2).equals("@");
+    while (endIndex < sql.length()
+        && (isWordPart(sql.charAt(endIndex)) || (isUserVariable && sql.charAt(endIndex) == '.'))) {
       endIndex++;
     }
     String text = sql.substring(startIndex, endIndex);
@@ -230,6 +243,8 @@ final class StatementScanner {
       changesSession |= isSessionCommand(keyword, getToken(1));
       if (isPostgresql && (keyword.equals("set") || keyword.equals("reset"))) {
         recordSetCommand();
+      } else if (keyword.equals("set")) {
+        recordSystemVariables();
       }
     } else if (!isQuery) {
       recordUnknownCode();
@@ -301,6 +316,22 @@ final class StatementScanner {
     if (isAssigned && !previous.equals("@") && signIndex + 1 < texts.size()) {
       settingChanges.add(new SettingChange(texts.get(signIndex + 1), 0, /* isLocal= */ false));
     }
+  }
+
+  /** Their names get the prefix "@", because they have one more sign than a user variable. */
+  private void recordSystemVariables() {
+    for (int index = 1; index < tokens.size(); index++) {
+      boolean isUserVariable = getToken(index - 1).equals("@") && !getToken(index - 2).equals("@");
+      if (RESTORABLE_VARIABLES.contains(tokens.get(index))
+          && !isUserVariable
+          && (getToken(index + 1).equals("=") || getToken(index + 1).equals(":"))) {
+        settingChanges.add(new SettingChange("@" + tokens.get(index), 0, /* isLocal= */ false));
+      }
+    }
+  }
+
+  static boolean isSystemVariable(String settingName) {
+    return settingName.startsWith("@") && RESTORABLE_VARIABLES.contains(settingName.substring(1));
   }
 
   private void recordSetCommand() {

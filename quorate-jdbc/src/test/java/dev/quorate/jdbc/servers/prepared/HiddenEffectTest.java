@@ -4,11 +4,14 @@ import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.servers.ScratchDatabase;
+import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -139,6 +142,100 @@ class HiddenEffectTest extends PreparedEngineTest {
     }
     assertThat(database.queryRows("SELECT entry FROM audit ORDER BY 1"))
         .containsExactly("1a", "2", "3a");
+  }
+
+  @Test
+  void searchPathBeforeSetSchemaDoesNotStayInPool() throws Exception {
+    assumeTrue(!engine.isMysql());
+    for (String sql : List.of("SET LOCAL search_path = tenant", "SET search_path = tenant")) {
+      WrappedDatabase.ConnectionAction action =
+          connection -> {
+            connection.setAutoCommit(false);
+            executeSql(connection, sql);
+            connection.setSchema(database.getName());
+            executeSql(connection, DEBIT_SQL);
+            connection.commit();
+          };
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(transaction.getContext(), action);
+        transaction.commit();
+      }
+      assertPoolHasInitialSchema();
+      try (TransactionContext.Scope ignored = TransactionContext.openLocalScope();
+          Connection connection = instance.dataSource.getConnection()) {
+        action.runAction(connection);
+      }
+      assertPoolHasInitialSchema();
+    }
+  }
+
+  @Test
+  void setSchemaBeforeCloseEndsSearchPath() throws Exception {
+    assumeTrue(!engine.isMysql());
+    for (boolean hasSecondConnection : List.of(false, true)) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              executeSql(connection, DEBIT_SQL);
+              executeSql(connection, "SET search_path = tenant");
+              connection.setSchema(database.getName());
+            });
+        if (hasSecondConnection) {
+          instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+        }
+        transaction.commit();
+      }
+      assertPoolHasInitialSchema();
+    }
+  }
+
+  private void assertPoolHasInitialSchema() throws SQLException {
+    try (Connection first = instance.pool.getConnection();
+        Connection second = instance.pool.getConnection()) {
+      assertThat(
+              List.of(
+                  queryString(first, "SHOW search_path"), queryString(second, "SHOW search_path")))
+          .doesNotContain("tenant");
+    }
+  }
+
+  @Test
+  void deferredTriggerGetsSchemaOfItsConnection() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createAuditedTable();
+    String insert = "INSERT INTO " + database.getName() + ".payment VALUES ";
+    try (ScratchDatabase tenant = new ScratchDatabase(engine);
+        GlobalTransaction transaction = instance.beginTransaction()) {
+      tenant.execute("CREATE TABLE audit (entry text)");
+      instance.runBound(
+          transaction.getContext(),
+          first -> {
+            try (Connection second = instance.dataSource.getConnection()) {
+              second.setSchema(tenant.getName());
+              executeSql(first, insert + "(1)");
+              executeSql(second, insert + "(2)");
+              first.setAutoCommit(false);
+              executeSql(first, "SELECT 1");
+              first.rollback();
+              executeSql(second, insert + "(3)");
+              second.setAutoCommit(false);
+              executeSql(second, "SELECT 1");
+              second.setSchema(database.getName());
+              executeSql(second, "SELECT 1");
+              second.rollback();
+              executeSql(first, insert + "(4)");
+              second.setSchema(tenant.getName());
+              assertThat(second.getSchema()).isEqualTo(tenant.getName());
+              first.commit();
+              second.prepareStatement("SELECT 1").close();
+            }
+          });
+      transaction.commit();
+      String query = "SELECT entry FROM audit ORDER BY 1";
+      assertThat(database.queryRows(query)).containsExactly("1", "4");
+      assertThat(tenant.queryRows(query)).containsExactly("2", "3");
+    }
   }
 
   @Test
@@ -306,14 +403,120 @@ class HiddenEffectTest extends PreparedEngineTest {
                   first,
                   chooseSql(
                       "SELECT set_config('shop.' || 'limit', '7', false)",
-                      "SET sql_select_limit = 7"));
+                      "SET max_sort_length = 7"));
               String sql =
                   chooseSql(
                       "SELECT concat(current_setting('shop.limit', true))",
-                      "SELECT @@sql_select_limit");
+                      "SELECT @@max_sort_length");
               assertThat(queryString(second, sql)).isNotEqualTo("7");
             }
           });
+    }
+  }
+
+  @Test
+  void openConnectionsDoNotShareCommonSystemVariablesOrNamesWithDots() throws Exception {
+    assumeTrue(engine.isMysql());
+    String query =
+        "SELECT concat_ws(' ', @@time_zone, @@sql_mode, @@foreign_key_checks, @@unique_checks, @@sql_select_limit, @@sql_safe_updates, @@group_concat_max_len, @@max_execution_time, @@lc_time_names, @@div_precision_increment, @shop.tenant, @time_zone)";
+    String assignments =
+        "SET time_zone = '+09:00', SESSION sql_mode = '', @@foreign_key_checks = OFF, @@session.unique_checks := 0, sql_select_limit = 7, sql_safe_updates = 1, group_concat_max_len = 9, max_execution_time = 90000, lc_time_names = 'de_DE', div_precision_increment = 2, @shop.tenant = 'a', @time_zone = 'b'";
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          first -> {
+            try (Connection second = instance.dataSource.getConnection()) {
+              String initialValues = queryString(second, query);
+              executeSql(first, assignments);
+              assertThat(queryString(second, query)).isEqualTo(initialValues);
+              assertThat(queryString(first, query))
+                  .isEqualTo("+09:00  0 0 7 1 9 90000 de_DE 2 a b");
+              executeSql(first, DEBIT_SQL);
+            }
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("9", "20");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nonTransactionalWriteOfTriggerEndsWithRollback() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute(
+        "CREATE TABLE visit (id INT) ENGINE = MyISAM",
+        "CREATE TRIGGER log_visit AFTER UPDATE ON stock FOR EACH ROW INSERT INTO visit VALUES (1)");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      var unused = catchThrowable(() -> instance.execute(transaction.getContext(), DEBIT_SQL));
+      transaction.rollback();
+    }
+    assertThat(database.queryRows("SELECT id FROM visit")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void branchWhoseViewNotifiesIsNotCommittedEarly() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute("CREATE VIEW announcement AS SELECT CAST(pg_notify('sales', '') AS text)");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.execute(transaction.getContext(), "SELECT * FROM announcement");
+      assertThatThrownBy(transaction::commit).hasStackTraceContaining("NOTIFY");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute("CREATE PROCEDURE debit_stock() " + DEBIT_SQL);
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setReadOnly(true);
+            assertThatThrownBy(() -> executeSql(connection, "CALL debit_stock()"))
+                .isInstanceOf(SQLException.class);
+          });
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deferredTriggerDoesNotGetSettingThatFollowsLaterWrite() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createAuditedTable();
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            executeSql(connection, "INSERT INTO payment VALUES (1)");
+            connection.setAutoCommit(false);
+            executeSql(connection, "INSERT INTO payment VALUES (2)");
+            executeSql(connection, "SET LOCAL shop.author = 'a'");
+            connection.commit();
+          });
+      transaction.commit();
+    }
+    assertThat(database.queryRows("SELECT entry FROM audit ORDER BY 1")).containsExactly("1", "2a");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void localRollbackOfLockAndWriteBehindViewPreventsCommit() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute(
+        "CREATE FUNCTION debit_stock() RETURNS int LANGUAGE sql AS '" + DEBIT_SQL + " RETURNING 1'",
+        "CREATE VIEW next_item AS SELECT debit_stock()");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setAutoCommit(false);
+            executeSql(connection, "SELECT * FROM stock FOR UPDATE");
+            executeSql(connection, "SELECT * FROM next_item");
+            connection.rollback();
+          });
+      assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
     }
   }
 

@@ -7,13 +7,18 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.ScratchDatabase;
+import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -147,7 +152,6 @@ class LostUpdateTest extends PreparedEngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void upsertOfStaleValueIsRefused() throws Exception {
     assertConflict(
         QUERY,
@@ -155,6 +159,201 @@ class LostUpdateTest extends PreparedEngineTest {
         "INSERT INTO stock VALUES (1, 5) ON "
             + chooseSql("CONFLICT (id) DO UPDATE SET", "DUPLICATE KEY UPDATE")
             + " quantity = 5");
+  }
+
+  @Test
+  void eachUpsertFormIsChecked() throws Exception {
+    String insert = "INSERT INTO stock (quantity, id) VALUES (5, 1) ";
+    List<String> forms =
+        engine.isMysql()
+            ? List.of(
+                insert + "ON DUPLICATE KEY UPDATE quantity = VALUES(quantity)",
+                insert + "as `t` on duplicate key update `stock`.`quantity` = `t`.`quantity`",
+                "INSERT INTO stock VALUE (3, 0), (1, 5) AS n ON DUPLICATE KEY UPDATE quantity = n.quantity",
+                "REPLACE INTO stock VALUES (1, 5)")
+            : List.of(
+                insert + "ON CONFLICT (id) DO UPDATE SET quantity = EXCLUDED.quantity RETURNING *",
+                insert + "ON CONFLICT ON CONSTRAINT stock_pkey DO UPDATE SET quantity = 5",
+                insert
+                    + "on conflict (\"id\") do update set id = 1, quantity = 5 where stock.id = 1",
+                "INSERT INTO stock AS s VALUES (3, 0), (CAST(1 AS int), 5::int) ON CONFLICT (id) DO UPDATE SET quantity = excluded.quantity");
+    for (String sql : forms) {
+      assertConflict(QUERY, CONCURRENT_DEBIT, sql);
+      assertThat(runStatements(QUERY, sql, sql, QUERY, DEBIT_SQL, sql)).as(sql).isNull();
+      assertThat(readQuantities()).startsWith("5", "20");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void upsertAfterEmptyResultIsRefused() throws Exception {
+    GlobalTransaction first = instance.beginTransaction();
+    String upsert = "INSERT INTO stock VALUES (3, 1)" + formatConflictClause("id") + "quantity = 1";
+    instance.execute(first.getContext(), upsert);
+    try (GlobalTransaction second = instance.beginTransaction()) {
+      instance.runBound(
+          second.getContext(), connection -> readRows(connection, QUERY.replace("1", "3")));
+      first.commit();
+      assertThat(catchThrowable(() -> instance.execute(second.getContext(), upsert))).isNotNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void procedureThatReplacesStaleValueIsRefused() throws Exception {
+    database.execute(
+        "CREATE PROCEDURE set_stock() " + chooseSql("LANGUAGE sql AS '" + UPDATE + "'", UPDATE));
+    assertConflict(QUERY, CONCURRENT_DEBIT, "CALL set_stock()");
+  }
+
+  @Test
+  void upsertThatLosesNothingCommits() throws Exception {
+    String prefix = "INSERT INTO stock (id, quantity) VALUES ";
+    String inserted = chooseSql("excluded.quantity", "VALUES(quantity)");
+    for (String sql :
+        List.of(
+            prefix
+                + "(1, 5)"
+                + formatConflictClause("id")
+                + "quantity = stock.quantity + "
+                + inserted,
+            prefix + "(1, 5)" + formatConflictClause("id") + "id = 1",
+            prefix + "(2, 5)" + formatConflictClause("id") + "quantity = 5",
+            prefix + "(1 + 1, 5)" + formatConflictClause("id") + "quantity = 5",
+            prefix + "(1.6, 5)" + formatConflictClause("id") + "quantity = 5",
+            "INSERT INTO stock SELECT 2, 5" + formatConflictClause("id") + "quantity = 5",
+            chooseSql(
+                prefix + "(1, 5) ON CONFLICT DO NOTHING", "INSERT IGNORE INTO stock VALUES (1, 5)"),
+            prefix
+                + "(1, 5)"
+                + formatConflictClause("id")
+                + chooseSql(
+                    "quantity = 5 WHERE stock.quantity = 99",
+                    "quantity = IF(quantity = 99, 5, quantity)"))) {
+      assertThat(runStatements(QUERY, CONCURRENT_DEBIT, sql)).as(sql).isNull();
+    }
+  }
+
+  /** The upsert's key is a secondary one. On MySQL, its text does not name that key. */
+  @Test
+  void eachKeyTypeIsChecked() throws Exception {
+    UUID uuid = UUID.randomUUID();
+    List<Map.Entry<String, Object>> keys =
+        List.of(
+            Map.entry("BIGINT", 9_007_199_254_740_993L),
+            Map.entry("DECIMAL(9, 0)", new BigDecimal("42")),
+            Map.entry("VARCHAR(9)", "it's"),
+            Map.entry("DATE", LocalDate.of(2020, 1, 2)),
+            Map.entry("DATE", Date.valueOf("2020-01-02")),
+            Map.entry(chooseSql("BYTEA", "BINARY(2)"), new byte[] {1, -1}),
+            Map.entry(chooseSql("UUID", "CHAR(36)"), engine.isMysql() ? uuid.toString() : uuid));
+    String query = "SELECT quantity FROM account WHERE code = ?";
+    String upsert =
+        "INSERT INTO account (quantity, code) VALUES (5, ?)"
+            + formatConflictClause("code")
+            + "quantity = 5";
+    for (Map.Entry<String, Object> key : keys) {
+      restartInstance();
+      database.execute(
+          "DROP TABLE IF EXISTS account",
+          "CREATE TABLE account (id SERIAL PRIMARY KEY, code %s UNIQUE, quantity INT)"
+              .formatted(key.getKey()));
+      assertThat(runWithKey(key.getValue(), query, upsert)).as("%s", key).isNull();
+      for (String sql : List.of(upsert, "UPDATE account SET quantity = 5 WHERE code = ?")) {
+        assertThat(runWithKey(key.getValue(), query, sql)).as("%s %s", key, sql).isNull();
+        assertThat(runWithKey(key.getValue(), query, CONCURRENT_DEBIT, sql))
+            .as("%s %s", key, sql)
+            .hasMessageContaining("would overwrite a row of account");
+      }
+    }
+  }
+
+  /** The driver alone accepts each of these inserts, but not every comparison with their keys. */
+  @Test
+  void upsertWithConvertedKeySucceeds() throws Exception {
+    if (!engine.isMysql()) {
+      database.execute("CREATE TYPE code_type AS ENUM ('42')");
+    }
+    for (Map.Entry<String, Object> key :
+        List.<Map.Entry<String, Object>>of(
+            Map.entry("VARCHAR(9)", 42),
+            Map.entry("CHAR(9)", 42L),
+            Map.entry("INT", 42.0),
+            Map.entry("DECIMAL(9, 2)", 42),
+            Map.entry("FLOAT", 42),
+            Map.entry(chooseSql("code_type", "ENUM ('42')"), "42"))) {
+      restartInstance();
+      database.execute(
+          "DROP TABLE IF EXISTS account",
+          "CREATE TABLE account (code %s PRIMARY KEY, quantity INT)".formatted(key.getKey()),
+          "INSERT INTO account VALUES ('42', 9)");
+      String upsert =
+          "INSERT INTO account VALUES (%s, 5)%squantity = 5"
+              .formatted(
+                  key.getKey().equals("code_type") ? "?::code_type" : "?",
+                  formatConflictClause("code"));
+      assertThat(runWithKey(key.getValue(), "SELECT * FROM account", upsert))
+          .as("%s", key)
+          .isNull();
+      assertThat(database.queryRows("SELECT quantity FROM account")).containsExactly("5");
+    }
+  }
+
+  @Test
+  void keywordLiteralsAndKeysWithCastsAreChecked() throws Exception {
+    assertConflict(QUERY, CONCURRENT_DEBIT, UPDATE.replace("5", "NULL"));
+    assumeTrue(!engine.isMysql());
+    assertConflict(QUERY + "::bigint", CONCURRENT_DEBIT, UPDATE + "::bigint");
+    assertConflict(QUERY.replace("1", "CAST('1' AS int)"), CONCURRENT_DEBIT, UPDATE);
+  }
+
+  /** The driver's cached statements do not survive a change of a column's type. */
+  private void restartInstance() throws Exception {
+    waitUntilSettled();
+    instance.close();
+    instance = startInstance();
+  }
+
+  private String formatConflictClause(String keyColumn) {
+    return chooseSql(
+        " ON CONFLICT (" + keyColumn + ") DO UPDATE SET ", " ON DUPLICATE KEY UPDATE ");
+  }
+
+  /**
+   * Like {@link #runStatements} on the table {@code account}, with {@code key} as the parameter.
+   */
+  private Throwable runWithKey(Object key, String... statements) throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      return catchThrowable(
+          () -> {
+            instance.runBound(
+                transaction.getContext(),
+                connection -> {
+                  for (String sql : statements) {
+                    if (sql.equals(CONCURRENT_DEBIT)) {
+                      database.execute("UPDATE account SET quantity = quantity - 1");
+                    } else {
+                      executeWithKey(connection, sql, key);
+                    }
+                  }
+                });
+            transaction.commit();
+          });
+    }
+  }
+
+  private static void executeWithKey(Connection connection, String sql, Object key)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      if (sql.contains("?")) {
+        statement.setObject(1, key);
+      }
+      if (statement.execute()) {
+        for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+          ScratchDatabase.formatRow(rows);
+        }
+      }
+    }
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The properties of MySQL's XA transactions, on a server that this test may crash. */
 @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
@@ -88,6 +89,20 @@ class MysqlPreparedTest {
     try (Connection connection = DriverManager.getConnection(url)) {
       assertThat(Queries.queryStrings(connection, "SELECT quantity FROM stock ORDER BY id"))
           .containsExactly("0", "19");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void crashKeepsReadLocksOfBranchForOtherPrograms() throws Exception {
+    String query = "SELECT * FROM stock WHERE id = 2 FOR UPDATE";
+    try (PreparedInstance instance = new PreparedInstance(url, name)) {
+      GlobalTransaction holder = instance.client.beginAsync(Duration.ofMinutes(5)).join();
+      instance.serveCall(holder, "UPDATE stock SET quantity = 0 WHERE id = 1", query);
+      server.restart();
+      Throwable failure = catchThrowable(() -> execute(query + " NOWAIT"));
+      createWait().ignoreExceptions().untilAsserted(holder::commit);
+      assertThat(failure).isInstanceOf(SQLException.class);
     }
   }
 
