@@ -59,12 +59,12 @@ public final class AnnotationValidator implements BeanPostProcessor {
         .dropWhile(advisor -> !(advisor instanceof GlobalTransactionAdvisor))
         .anyMatch(AnnotationValidator::isRetry)) {
       throw new IllegalStateException(
-          "Bean '%s' would retry inside its global transaction. Give the retry advice an order below %d, and below that of @EnableTransactionManagement"
+          "Bean '%s' would retry inside its global transaction. Give the retry advice an order below %d"
               .formatted(beanName, GlobalTransactionAdvisor.ORDER));
     }
   }
 
-  private static boolean isRetry(Advisor advisor) {
+  static boolean isRetry(Advisor advisor) {
     Class<?> adviceClass =
         advisor.getAdvice() instanceof AbstractAspectJAdvice aspect
             ? aspect.getAspectJAdviceMethod().getDeclaringClass()

@@ -6,6 +6,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.spring.GlobalTransactional;
+import dev.quorate.spring.GlobalTransactional.Propagation;
 import dev.quorate.spring.internal.admission.RequestAdmission;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.TransactionScope;
@@ -25,6 +26,9 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 
 /** Begins, joins or hides a global transaction around a method call. */
 final class GlobalTransactionInterceptor implements MethodInterceptor {
+  /** Marks an invocation whose propagation {@link #invokeBeforeLocalAdvice} has applied. */
+  private static final String ENCLOSED_ATTRIBUTE = GlobalTransactionInterceptor.class.getName();
+
   private final Supplier<QuorateClient> client;
   private final Supplier<Initiator> initiator;
   private final KeyExpressions keys = new KeyExpressions();
@@ -38,6 +42,32 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   @Override
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     GlobalTransactional annotation = getAnnotation(call);
+    if (((ProxyMethodInvocation) call).getUserAttribute(ENCLOSED_ATTRIBUTE) == null) {
+      return applyPropagation(call, annotation);
+    } else if (annotation.propagation() == Propagation.NOT_SUPPORTED) {
+      return call.proceed();
+    }
+    // The advice in between may replace the method's exception, as by a fallback.
+    TransactionContext current = TransactionContext.getCurrent();
+    if (current == null) {
+      throw MethodResults.createRefusal(call, "has advice that leaves its global transaction");
+    }
+    return runInCurrent(call, current);
+  }
+
+  /** For {@link AdviceOrder}. A call that only joins a transaction is left to {@link #invoke}. */
+  @Nullable Object invokeBeforeLocalAdvice(MethodInvocation call) throws Throwable {
+    GlobalTransactional annotation = getAnnotation(call);
+    if (annotation.propagation() != Propagation.NOT_SUPPORTED
+        && !beginsTransaction(call, annotation)) {
+      return call.proceed();
+    }
+    ((ProxyMethodInvocation) call).setUserAttribute(ENCLOSED_ATTRIBUTE, true);
+    return applyPropagation(call, annotation);
+  }
+
+  private @Nullable Object applyPropagation(MethodInvocation call, GlobalTransactional annotation)
+      throws Throwable {
     String key = keys.evaluateKey(call, annotation.key());
     if (key != null && !beginsTransaction(call, annotation)) {
       throw MethodResults.createRefusal(
