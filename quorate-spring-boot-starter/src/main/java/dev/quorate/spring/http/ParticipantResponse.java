@@ -90,6 +90,10 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
 
   @Override
   public ServletOutputStream getOutputStream() {
+    if (isDeferring) {
+      flushWriter(); // Jetty closes this stream after a forward, even if the target used the
+      // writer.
+    }
     return stream;
   }
 
