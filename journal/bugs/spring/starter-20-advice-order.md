@@ -4,7 +4,7 @@
 
 **Cause.** Spring began the local transaction first, and the global advice suspended it as the caller's.
 
-**Fix.** `AdviceOrder` moves the global advice before the local one in each bean that has a method with both. A refusal at startup was rejected, because that order is ordinary use.
+**Fix.** `AdviceOrder` moves the global advice before the local one in each bean that has a method with both. A refusal at startup was rejected, because that order is ordinary use. [That move caused two bugs](advice-order-commits-failed-method.md), and is replaced.
 
 **Test.** `AdviceOrderTest`
 
