@@ -54,6 +54,7 @@ public final class Catalog {
   private final Supplier<Declarations> declarations;
   private final SchemaClaims claims;
   private final CodeGuards codeGuards;
+  private final IdentityMarks.History identities = new IdentityMarks.History();
   private final KeyHints keyHints = new KeyHints();
   private final AtomicReference<Generation> current = new AtomicReference<>();
   private volatile @Nullable CatalogRefresher refresher;
@@ -68,7 +69,8 @@ public final class Catalog {
     this.dialect = dialect;
     this.declarations = declarations;
     codeGuards = new CodeGuards(dialect);
-    publishSchema(new Schema(dialect, declarations.get(), claims), SchemaVersion.UNKNOWN);
+    publishSchema(
+        new Schema(dialect, declarations.get(), claims, identities), SchemaVersion.UNKNOWN);
   }
 
   /** Returns a catalog with the same declarations, for a replica whose definitions may lag. */
@@ -95,7 +97,9 @@ public final class Catalog {
     if (ageNanos > MAX_AGE_NANOS) {
       Generation successor =
           new Generation(
-              new Schema(dialect, declarations.get(), claims), generation.version, nowNanos);
+              new Schema(dialect, declarations.get(), claims, identities),
+              generation.version,
+              nowNanos);
       if (current.compareAndSet(generation, successor)) {
         codeGuards.renewGuards();
       }
@@ -127,7 +131,7 @@ public final class Catalog {
         || schema.hasLoadedOnDemand()
         || startNanos - preload.timeNanos > MAX_RETENTION_NANOS) {
       preload = fingerprint == null ? null : new Preload(fingerprint, startNanos);
-      schema = new Schema(dialect, declarations.get(), claims);
+      schema = new Schema(dialect, declarations.get(), claims, identities);
       schema.loadDefinitionsOf(source.schema, session);
     }
     if (!isUnchanged) {
@@ -168,7 +172,8 @@ public final class Catalog {
   public Schema invalidateSchema() {
     codeGuards.invalidateGuards();
     // What is loaded from now on is of the last known version, unless the version has changed.
-    return publishSchema(new Schema(dialect, declarations.get(), claims), getGeneration().version);
+    return publishSchema(
+        new Schema(dialect, declarations.get(), claims, identities), getGeneration().version);
   }
 
   /** Returns definitions of the database's schema version, if it has one. */
@@ -180,7 +185,7 @@ public final class Catalog {
         dialect.readSchemaVersion(session, requireNonNull(current.get()).version);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
-      return publishSchema(new Schema(dialect, declarations.get(), claims), version);
+      return publishSchema(new Schema(dialect, declarations.get(), claims, identities), version);
     }
     return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
         ? publishSchema(generation.schema, version)
@@ -194,7 +199,8 @@ public final class Catalog {
       return generation;
     }
     Generation successor =
-        new Generation(new Schema(dialect, latest, claims), generation.version, System.nanoTime());
+        new Generation(
+            new Schema(dialect, latest, claims, identities), generation.version, System.nanoTime());
     return current.compareAndSet(generation, successor) ? successor : getGeneration();
   }
 

@@ -42,6 +42,7 @@ public final class MarkFormat {
   private final boolean hasIndexMarks;
   private final Map<Integer, KeySlot> keySlots = new HashMap<>();
   private final RecentIndexValues recentValues;
+  private final IdentityMarks identityMarks;
   private final Mark tableMark;
   private final Mark incompleteTableMark;
   private final Mark debitMark;
@@ -75,6 +76,7 @@ public final class MarkFormat {
       }
     }
     recentValues = new RecentIndexValues(table, listMarkedSlots());
+    identityMarks = new IdentityMarks(table.getMetadata(), table.getKey().getNames());
     LockKey name = LockKey.inNamespace(table.toString()).build();
     long indexListHash = descriptions.toString().hashCode();
     tableMark = Mark.ofTable(name, indexListHash);
@@ -131,6 +133,10 @@ public final class MarkFormat {
   /** Returns the indexes from the most selective one. */
   public List<MarkedIndex> getIndexes() {
     return indexes;
+  }
+
+  public IdentityMarks getIdentityMarks() {
+    return identityMarks;
   }
 
   public RecentIndexValues getRecentValues() {
@@ -199,6 +205,7 @@ public final class MarkFormat {
     addReservationMark(isComplete ? debitMark : incompleteDebitMark, hasCredit, locks);
     addReservationMark(debitIndexListMark, hasCredit, locks);
     locks.addMark(reservableColumnsMark);
+    identityMarks.addMarks(locks);
   }
 
   private static void addReservationMark(Mark mark, boolean hasCredit, LockSet locks) {
@@ -236,7 +243,9 @@ public final class MarkFormat {
       } else {
         ordinary.addMark(incompleteTableMark);
       }
-      ordinary.getMarks().forEach(mark -> locks.addMark(AdditionMarks.convertMark(mark)));
+      ordinary.getMarks().stream()
+          .filter(mark -> !identityMarks.containsMark(mark))
+          .forEach(mark -> locks.addMark(AdditionMarks.convertMark(mark)));
     }
     for (MarkedIndex index : indexes) {
       List<Object> values =
@@ -250,6 +259,7 @@ public final class MarkFormat {
   /** Returns whether every value is marked. */
   private boolean addKnownMarks(@Nullable Tuple before, @Nullable Tuple after, LockSet locks) {
     locks.addMark(tableMark);
+    identityMarks.addMarks(locks);
     if (!hasIndexMarks || locks.getMarks().size() >= MAX_MARK_COUNT) {
       return !hasIndexMarks;
     }

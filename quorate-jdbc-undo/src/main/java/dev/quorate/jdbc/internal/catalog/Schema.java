@@ -43,6 +43,7 @@ public final class Schema {
   private final Dialect dialect;
   private final Declarations declarations;
   private final SchemaClaims claims;
+  private final IdentityMarks.History identities;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
   private final CopyOnWriteArrayList<SchemaVersion> loadedVersions = new CopyOnWriteArrayList<>();
@@ -58,7 +59,12 @@ public final class Schema {
   private volatile @Nullable List<StoredCode.ImplicitUse> implicitUses;
   private volatile boolean hasLoadedOnDemand;
 
-  Schema(Dialect dialect, Declarations declarations, SchemaClaims claims) {
+  Schema(
+      Dialect dialect,
+      Declarations declarations,
+      SchemaClaims claims,
+      IdentityMarks.History identities) {
+    this.identities = identities;
     this.dialect = dialect;
     this.declarations = declarations;
     this.claims = claims;
@@ -336,6 +342,7 @@ public final class Schema {
             policy,
             loadDeniedUndoPrivileges(metadata, policy),
             loadExternalReferences(connection, metadata));
+    identities.recordLoad(table);
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
   }
 
@@ -361,7 +368,7 @@ public final class Schema {
   public Schema addSafeTriggers(List<String> tableNames) {
     return declaresTriggersSafe(tableNames)
         ? this
-        : new Schema(dialect, declarations.addSafeTriggers(tableNames), claims);
+        : new Schema(dialect, declarations.addSafeTriggers(tableNames), claims, identities);
   }
 
   /** Each of {@code tableNames} is qualified. */

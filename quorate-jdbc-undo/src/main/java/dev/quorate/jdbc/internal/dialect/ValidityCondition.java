@@ -27,6 +27,9 @@ public interface ValidityCondition {
    */
   String formatStampQuery(Assertion assertion, boolean isUnqualified);
 
+  /** Returns an id of the table that a change of its name or its schema preserves. */
+  String getObjectId();
+
   /** Returns a statement that takes the table lock of a write. */
   String getLockSql();
 

@@ -60,6 +60,7 @@ public final class ReadPlan {
   private final List<ResultColumn> resultColumns;
   private final List<TableName> readTables;
   private final List<String> secondSchemas;
+  private final List<ReadKey> identityKeys;
   private final boolean readsUncapturedTable;
   private final ResultUsage resultUsage = new ResultUsage();
 
@@ -93,6 +94,14 @@ public final class ReadPlan {
             .filter(schema -> !schema.equals(homeSchema))
             .distinct()
             .toList();
+    identityKeys =
+        Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
+            .map(TableRead::table)
+            .filter(table -> table.getPolicy().mayHaveGlobalWriters())
+            .filter(table -> !reads.capturedTables.contains(table.getName()))
+            .flatMap(table -> table.getMarkFormat().getIdentityMarks().getReadKeys().stream())
+            .distinct()
+            .toList();
     readsUncapturedTable = !reads.capturedTables.containsAll(readTables);
     resultColumns = streamValueSources().flatMap(ReadPlan::streamResultColumns).distinct().toList();
   }
@@ -117,6 +126,13 @@ public final class ReadPlan {
         .flatMap(read -> read.table().getMarkFormat().getUndeclaredReservationKeys().stream())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the keys of the writers that know a later name or key of a table that it only reads.
+   */
+  public List<ReadKey> getIdentityKeys() {
+    return identityKeys;
   }
 
   /** Returns whether it omits the keys of an excluded table. */

@@ -202,8 +202,13 @@ final class CommitConditions {
     List<ReadSet> sets = new ArrayList<>(requests.size());
     int keyCount = 0;
     for (Request request : requests) {
-      sets.add(request.snapshot().createReadSet(request.keys(), request.maxGrantIndex()));
-      keyCount += request.keys().size();
+      ReadSet reads =
+          request
+              .read()
+              .addIdentityKeys(
+                  request.snapshot().createReadSet(request.keys(), request.maxGrantIndex()));
+      sets.add(reads);
+      keyCount += reads.keys().size();
     }
     if (sets.isEmpty()
         || (sets.size() <= PendingReads.MAX_SEPARATE_READ_COUNT && keyCount <= maxKeyCount)) {

@@ -39,7 +39,8 @@ record ContextQueryValidator(
     if (unheldKeys.isEmpty()) {
       return ReadStatus.VALID;
     }
-    List<ReadSet> reads = List.of(snapshot.createReadSet(unheldKeys, read.getMaxGrantIndex()));
+    List<ReadSet> reads =
+        List.of(read.addIdentityKeys(snapshot.createReadSet(unheldKeys, read.getMaxGrantIndex())));
     if (branch != null) {
       branch.recordReads(reads);
     }

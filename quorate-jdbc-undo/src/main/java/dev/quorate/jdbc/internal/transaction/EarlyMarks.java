@@ -46,8 +46,10 @@ final class EarlyMarks {
         reads.size() == 1 && currentWrite != null && !currentWrite.hasCountedRows();
     for (ReadSet read : reads) {
       for (ReadKey key : read.keys()) {
+        // Any other pattern of a table accompanies a value's pattern, or a read by key.
         if (key instanceof ReadKey.MarkPattern mark
-            && (!isRejectedWrite || MarkHashes.matchesWholeTable(mark.pattern()))) {
+            && (MarkHashes.matchesWholeTable(mark.pattern())
+                || (!isRejectedWrite && !MarkHashes.isTable(mark.pattern())))) {
           grantedStatements.forEach(MarkTiming::disableEarlyMarks);
           return;
         }

@@ -292,7 +292,7 @@ public final class QueryValidator {
     private CompletableFuture<CheckResult> sendCheck() {
       return resource.checkAsync(
           List.of(),
-          List.of(snapshot.createReadSet(keys, read.getMaxGrantIndex())),
+          List.of(read.addIdentityKeys(snapshot.createReadSet(keys, read.getMaxGrantIndex()))),
           maxWait.isZero()
               ? Duration.ZERO
               : Duration.ofMillis(NANOSECONDS.toMillis(computeRemainingNanos()) + 1));

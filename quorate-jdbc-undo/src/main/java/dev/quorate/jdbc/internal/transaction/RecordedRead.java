@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.catalog.DeferredCreditMarks;
 import dev.quorate.jdbc.internal.collection.CompactSet;
@@ -233,6 +234,27 @@ public final class RecordedRead {
     executions.forEach(
         execution -> extended.addAll(execution.plan.listUndeclaredReservationKeys()));
     return extended;
+  }
+
+  /** Returns {@code reads} with the {@link ReadPlan#getIdentityKeys} of the run's statements. */
+  synchronized ReadSet addIdentityKeys(ReadSet reads) {
+    Set<ReadKey> identityKeys = new CompactSet<>();
+    executions.forEach(execution -> identityKeys.addAll(execution.plan.getIdentityKeys()));
+    if (earliestPlan != null) {
+      identityKeys.addAll(earliestPlan.getIdentityKeys());
+    }
+    if (identityKeys.isEmpty() || reads.keys().isEmpty()) {
+      return reads;
+    }
+    List<ReadKey> keys = new ArrayList<>(reads.keys());
+    keys.addAll(identityKeys);
+    return new ReadSet(
+        reads.position(),
+        reads.replicaCheckpoint(),
+        keys,
+        reads.relatedKeys(),
+        reads.isContinuation(),
+        reads.maxGrantIndex());
   }
 
   synchronized void collectPlans(Set<ReadPlan> plans) {

@@ -258,7 +258,6 @@ final class MigrationRaceTest extends EngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void queryWithACachedKeyReturnsNoUndoneValueAfterDdlOfAnInstance() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL, "One server suffices");
     assertQueryWaitsAfter(

@@ -12,6 +12,7 @@ import dev.quorate.client.Mark;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
+import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testkit.history.BranchResult;
@@ -61,6 +62,10 @@ class MemoryLocksTest {
                   branches = [{ table = "wallet", statement = "counter_delta", delta = 1 }]
                   """)
               .parseWorkload());
+
+  /** The wrapper sends it only in the first minutes after it has loaded a table. */
+  private static final Mark IDENTITY_MARK =
+      Mark.ofTable(LockKey.inNamespace("identity of main.wallet").build(), 0);
 
   private final List<LockRequest> requests = new CopyOnWriteArrayList<>();
   private final List<BranchVote> votes = new CopyOnWriteArrayList<>();
@@ -173,6 +178,7 @@ class MemoryLocksTest {
       merged.writeKeys().addAll(request.writeKeys());
       merged.reservationKeys().addAll(request.reservationKeys());
       request.marks().forEach(mark -> merged.marks().add(clearIndexListHash(mark)));
+      merged.marks().remove(clearIndexListHash(IDENTITY_MARK));
       merged.reads().addAll(request.reads());
       request
           .amounts()

@@ -200,6 +200,11 @@ record PostgresqlValidity(
   }
 
   @Override
+  public String getObjectId() {
+    return oid;
+  }
+
+  @Override
   public String getLockSql() {
     return lockSql;
   }
