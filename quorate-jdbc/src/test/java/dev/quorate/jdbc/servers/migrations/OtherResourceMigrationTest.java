@@ -142,6 +142,25 @@ final class OtherResourceMigrationTest extends EngineTest {
   }
 
   @Test
+  void copyFromSchemaWithoutResourceNeedsOnlySelect() throws Exception {
+    try (ScratchDatabase legacy = new ScratchDatabase(engine)) {
+      DataSource source = createAccount();
+      String table = legacy.getName() + ".fee";
+      String grantSql =
+          chooseSql(
+              "GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT SELECT ON %1$s.fee TO %2$s",
+              "GRANT SELECT, LOCK TABLES ON %s.* TO %s");
+      legacy.execute(
+          "CREATE TABLE fee (id INT PRIMARY KEY)",
+          grantSql.formatted(legacy.getName(), database.getName()));
+      String lockSql = chooseSql("LOCK TABLE stock", "LOCK TABLES stock WRITE, " + table + " READ");
+
+      runScript(source, COPY_SQL + table);
+      runScript(source, lockSql + "\n" + COPY_SQL + table);
+    }
+  }
+
+  @Test
   void storedCodeDoesNotWaitForTablesThatItDoesNotUse() throws Exception {
     database.execute(
         "CREATE TABLE price (id INT PRIMARY KEY)",
