@@ -16,7 +16,7 @@ import javax.sql.DataSource;
  * journal/bugs/migrations/query-uses-former-key.md.
  */
 record TableIdentities(Map<TableName, String> identities) {
-  /** All integer types have the same lock keys. */
+  /** All integer types have the same lock keys. An inheritance child has its own. */
   private static final String POSTGRESQL_SQL =
       """
       SELECT nspname, relname, concat(relkind = 'v', relispartition, (
@@ -24,7 +24,8 @@ record TableIdentities(Map<TableName, String> identities) {
             CASE WHEN atttypid NOT IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN atttypid END),
           ',' ORDER BY array_position(conkey, attnum))
         FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-        WHERE conrelid = c.oid AND contype = 'p'))
+        WHERE conrelid = c.oid AND contype = 'p'),
+        ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = c.oid AND relkind = 'r' ORDER BY 1))
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind IN ('r', 'p', 'v') AND nspname = ?
       """;

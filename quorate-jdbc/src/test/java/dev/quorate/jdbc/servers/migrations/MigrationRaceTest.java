@@ -29,7 +29,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Migrations beside later branches, other resources, other instances and other migrations. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -268,6 +267,27 @@ final class MigrationRaceTest extends EngineTest {
                 "ALTER TABLE stock DROP CONSTRAINT stock_pkey, ADD PRIMARY KEY (id, depot)");
           }
         });
+  }
+
+  @Test
+  void queryWithACachedParentReturnsNoUndoneRowOfANewChild() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has inheritance");
+    String sumSql = "SELECT sum(quantity) FROM stock";
+    DataSource reader = wrapped.startInstance().getDataSource();
+    try (Connection connection = reader.getConnection()) {
+      queryString(connection, sumSql);
+    }
+    runMigration(
+        database.createDataSource(""),
+        () -> database.execute("CREATE TABLE archive (PRIMARY KEY (id)) INHERITS (stock)"));
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO archive VALUES (9, 9, 9)");
+
+    try (Connection connection = reader.getConnection()) {
+      Throwable failure = catchThrowable(() -> queryString(connection, sumSql));
+      wrapped.rollBack(transaction);
+      assertThat(failure).isNotNull().extracting("SQLState").isEqualTo("40001");
+    }
   }
 
   @Test
