@@ -105,7 +105,9 @@ record DatabaseSetup(
               dialect.readNamespace(connection),
               isAutoCommit,
               connection.isReadOnly(),
-              connection.getTransactionIsolation());
+              connection.getTransactionIsolation(),
+              dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+                  && !provider.getServerInspector().keepsServer(connection));
       connection.setAutoCommit(isAutoCommit);
     }
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());

@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.PoolWrapper;
 import dev.quorate.jdbc.internal.core.ResourceTable;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
@@ -71,7 +72,9 @@ public final class ReplicaDataSource extends PoolWrapper {
               dialect.readNamespace(connection),
               isAutoCommit,
               connection.isReadOnly(),
-              connection.getTransactionIsolation());
+              connection.getTransactionIsolation(),
+              dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+                  && routing == Routing.REPLICA_PER_TRANSACTION);
       connection.setAutoCommit(isAutoCommit);
     }
     String resourceName = primary.resource().getName().value();

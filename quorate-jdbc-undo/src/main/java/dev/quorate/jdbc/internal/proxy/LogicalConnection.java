@@ -381,7 +381,9 @@ public final class LogicalConnection {
   }
 
   int getIsolationLevel() throws SQLException {
+    // A caller would restore the level that another client has left on a pooler's server session.
     return participant.hasSqlSetIsolation().get()
+            && (holder.isSessionModified() || !participant.poolDefaults().hasPooler())
         ? readIsolationLevel()
         : holder.getIsolationLevel();
   }

@@ -83,7 +83,15 @@ public record Participant(
         returnsProvisionalResults);
   }
 
-  /** The state of a connection that the pool hands out, known without borrowing one. */
+  /**
+   * The state of a connection that the pool hands out, known without borrowing one.
+   *
+   * @param hasPooler whether PostgreSQL's transactions may each get another server session
+   */
   public record PoolDefaults(
-      String namespace, boolean isAutoCommit, boolean isReadOnly, int isolationLevel) {}
+      String namespace,
+      boolean isAutoCommit,
+      boolean isReadOnly,
+      int isolationLevel,
+      boolean hasPooler) {}
 }

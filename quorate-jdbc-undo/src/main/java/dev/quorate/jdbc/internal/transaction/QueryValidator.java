@@ -58,6 +58,7 @@ public final class QueryValidator {
   private final UndoScanner scanner;
   private final DatabaseValidator database;
   private final PoolServers servers;
+  private final IsolationCheck isolationCheck = new IsolationCheck();
 
   /**
    * Creates the validator of a primary.
@@ -95,6 +96,10 @@ public final class QueryValidator {
   /** Returns whether the next validation will probably need no connection. */
   public boolean expectsCoordinatorAnswer() {
     return getRouting() == Routing.PRIMARY && monitor.getRecovery().isDone();
+  }
+
+  IsolationCheck getIsolationCheck() {
+    return isolationCheck;
   }
 
   public Routing getRouting() {

@@ -107,6 +107,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     this.participant = participant;
     namespace = participant.poolDefaults().namespace();
     isolationLevel = participant.poolDefaults().isolationLevel();
+    recordPooledIsolation(isolationLevel);
     snapshot = createSnapshot();
     readScope = participant.recentQueries().createConnectionScope();
   }
@@ -158,6 +159,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private void initializeSession(Session borrowed) throws SQLException {
     borrowedNamespace = namespace;
     try {
+      participant.queryValidator().getIsolationCheck().checkSession(participant, borrowed);
       String returnedNamespace = borrowed.findReturnedNamespace();
       if (initialNamespace == null && isPredicting) {
         if (namespace.equals(returnedNamespace)) {
@@ -418,6 +420,21 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return hasStatementSnapshots() ? createSnapshot() : snapshot;
   }
 
+  /**
+   * Precedes the replay of {@code steps}. An equal result is not validated again, so a later query
+   * of the new snapshot must name its keys as related ones (V11).
+   */
+  void inheritSnapshotKeys(List<Step> steps) {
+    if (!hasStatementSnapshots()) {
+      steps.stream()
+          .map(Step::getRead)
+          .filter(Objects::nonNull)
+          .map(read -> read.getSnapshot().usedKeys())
+          .distinct()
+          .forEach(snapshot.usedKeys()::addKeysOf);
+    }
+  }
+
   public boolean hasStatementSnapshots() {
     return isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
         && !isSessionModified
@@ -472,7 +489,15 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       markSessionModified();
     }
     isolationLevel = level;
+    recordPooledIsolation(level);
     return isAmbiguous;
+  }
+
+  /** Behind a pooler, {@code level} stays on a server session that any transaction may get. */
+  private void recordPooledIsolation(int level) {
+    if (level > Connection.TRANSACTION_READ_COMMITTED && participant.poolDefaults().hasPooler()) {
+      participant.hasSqlSetIsolation().set(true);
+    }
   }
 
   @Override

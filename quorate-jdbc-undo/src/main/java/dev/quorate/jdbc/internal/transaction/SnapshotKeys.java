@@ -35,6 +35,27 @@ final class SnapshotKeys {
     addKeys(part);
   }
 
+  /** Adds the keys of {@code earlier}, a snapshot whose reads a replay repeats in this one. */
+  void addKeysOf(SnapshotKeys earlier) {
+    Set<ReadKey> earlierKeys;
+    Set<ReadKey> checkedKeys;
+    List<ReadKey> earlierLargePart;
+    boolean hadFurtherKeys;
+    synchronized (earlier) {
+      earlierKeys = new HashSet<>(earlier.keys);
+      checkedKeys = new HashSet<>(earlierKeys);
+      checkedKeys.removeAll(earlier.uncheckedKeys);
+      earlierLargePart = earlier.largePart;
+      hadFurtherKeys = earlier.hasFurtherKeys;
+    }
+    synchronized (this) {
+      addKeys(checkedKeys);
+      addRelatedKeys(earlierKeys.stream().filter(key -> !checkedKeys.contains(key)).toList());
+      addKeys(earlierLargePart);
+      hasFurtherKeys |= hadFurtherKeys;
+    }
+  }
+
   /** Returns keys that match every writer for which a read of the snapshot may have waited. */
   synchronized List<ReadKey> listCheckedKeys() {
     return hasFurtherKeys

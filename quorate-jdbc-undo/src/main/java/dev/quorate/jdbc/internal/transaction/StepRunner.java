@@ -602,6 +602,7 @@ final class StepRunner {
   private void replayEarlierSteps(Schema schema) throws SQLException {
 
     List<Step> steps = log.getSteps();
+    holder.inheritSnapshotKeys(steps);
     for (int index = 0; index < steps.size(); index++) {
       Step earlier = steps.get(index);
       capture = new Capture(holder, schema, branch);

@@ -1,0 +1,13 @@
+# After a replay, a REPEATABLE READ report shows half of a transaction
+
+**Found by** a model that tested the real system, on a primary and on a lagging replica. Release 0.4 has it too.
+
+**Symptom.** Two queries of one transaction returned the debit of a committed transfer without its credit.
+
+**Cause.** A replay takes a new snapshot, and does not validate an equal result again. So that snapshot lacked the first query's keys, and the second query matched only one key of the transfer (V11).
+
+**Fix.** `SessionHolder.inheritSnapshotKeys` copies the keys of the replayed steps' snapshots.
+
+**Test.** `ReplayedSnapshotTest`.
+
+**Cost.** Such a report is replayed once more, and fails with 40001 if its first result has changed.

@@ -1,0 +1,58 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.internal.core.ConnectionLease;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.session.Session;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Asks the server once for the isolation level of each physical connection, because its default can
+ * change and a driver can report a cached level. Thread-safe.
+ */
+final class IsolationCheck {
+  private static final String POSTGRESQL_SQL =
+      "SELECT 'level', pg_catalog.current_setting('default_transaction_isolation')";
+
+  /** The variable's name depends on the product and its version. */
+  private static final String MYSQL_SQL =
+      "SHOW SESSION VARIABLES WHERE Variable_name IN ('transaction_isolation', 'tx_isolation')";
+
+  private static final Map<String, Integer> LEVELS_BY_NAME =
+      Map.of(
+          "read uncommitted", Connection.TRANSACTION_READ_UNCOMMITTED,
+          "read committed", Connection.TRANSACTION_READ_COMMITTED,
+          "repeatable read", Connection.TRANSACTION_REPEATABLE_READ,
+          "serializable", Connection.TRANSACTION_SERIALIZABLE);
+
+  private final Cache<Connection, Boolean> checkedConnections =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+  /** Follows the borrow of {@code session} from the pool of {@code participant}. */
+  void checkSession(Participant participant, Session session) throws SQLException {
+    if (session.getDialect().getSingleWriter().isPresent()) {
+      return;
+    }
+    Connection driverConnection =
+        ConnectionLease.findPhysicalConnection(session.getConnectionForSettings());
+    if (checkedConnections.policy().getIfPresentQuietly(driverConnection) != null) {
+      return;
+    }
+    session.getDiagnostics().recordInternalQuery();
+    List<String> names =
+        Queries.queryRows(
+            session.getConnection(),
+            session.getDialect().locksBeyondSnapshot() ? MYSQL_SQL : POSTGRESQL_SQL,
+            row -> String.valueOf(row.getString(2)).toLowerCase(Locale.ROOT).replace('-', ' '));
+    int expectedLevel = participant.poolDefaults().isolationLevel();
+    if (names.stream().anyMatch(name -> LEVELS_BY_NAME.getOrDefault(name, -1) != expectedLevel)) {
+      participant.hasSqlSetIsolation().set(true);
+    }
+    checkedConnections.put(driverConnection, true);
+  }
+}
