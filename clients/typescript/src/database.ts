@@ -87,6 +87,17 @@ export class WrappedPool<Pool extends PostgresPool> implements Database<Pool> {
     client.on("error", ignoreError);
     let beginCount = 0;
     let endedBeginCount = 0;
+    /** The result of the latest query that ends a transaction, until it has settled. */
+    let pendingEnd: Promise<unknown> | undefined;
+    let isReleased = false;
+    const releaseClient = (isDestroyed?: boolean | Error) => {
+      // The next borrower would continue an open transaction.
+      const isReusable = !isDestroyed && endedBeginCount === beginCount;
+      client.release(isDestroyed instanceof Error ? isDestroyed : !isReusable);
+      if (isReusable) {
+        client.off("error", ignoreError);
+      }
+    };
     return {
       query: acceptCallback(async (query, values) => {
         this.#checkContext(undefined);
@@ -94,18 +105,33 @@ export class WrappedPool<Pool extends PostgresPool> implements Database<Pool> {
         // A script that fails may have begun its transaction without ending it.
         beginCount += Number(leavesTransactionOpen || boundaries.length > 1);
         const precedingBeginCount = beginCount;
-        const result = await client.query(query, values);
-        if (boundaries.length > 0 && !leavesTransactionOpen) {
-          endedBeginCount = precedingBeginCount;
+        const result = client.query(query, values);
+        if (boundaries.length === 0 || leavesTransactionOpen) {
+          return result;
         }
-        return result;
+        const end = result.then((value) => {
+          endedBeginCount = precedingBeginCount;
+          return value;
+        });
+        pendingEnd = end;
+        try {
+          return await end;
+        } finally {
+          pendingEnd = pendingEnd === end ? undefined : pendingEnd;
+        }
       }),
       release(isDestroyed) {
-        // The next borrower would continue an open transaction.
-        const isReusable = !isDestroyed && endedBeginCount === beginCount;
-        client.release(isDestroyed instanceof Error ? isDestroyed : !isReusable);
-        if (isReusable) {
-          client.off("error", ignoreError);
+        if (isReleased) {
+          throw new Error("Release called on client which has already been released to the pool.");
+        }
+        isReleased = true;
+        if (isDestroyed || pendingEnd === undefined) {
+          releaseClient(isDestroyed);
+        } else {
+          // Destroying the client now would reject a COMMIT that the server completes.
+          void Promise.allSettled([pendingEnd]).then(() => {
+            releaseClient();
+          });
         }
       },
     };

@@ -535,6 +535,17 @@ for (const firstSql of ["SELECT 1", "SELECT FROM entry FOR UPDATE"]) {
   });
 }
 
+for (const command of ["COMMIT", "ROLLBACK"]) {
+  addScenario(`a release can precede the result of ${command}`, async (pool) => {
+    const client = await pool.connect();
+    await client.query("BEGIN");
+    await (command === "COMMIT" ? insertEntry(client, "first") : client.query("SELECT 1"));
+    const result = client.query(command);
+    client.release();
+    return (await result).command;
+  });
+}
+
 /** Marks the point at which another session commits a debit of the wallet. */
 const CONCURRENT_DEBIT = "concurrent debit";
 const QUERY_SQL = "SELECT amount FROM entry WHERE name = $1";
