@@ -571,6 +571,8 @@ class PostgresqlPreparedTest {
   private void waitUntilSettled() {
     TestCluster.waitUntilIdle(name);
     createWait().until(() -> queryStrings("SELECT gid FROM pg_prepared_xacts"), List::isEmpty);
+    // The first wait can precede the order, whose report must arrive before the resource closes.
+    TestCluster.waitUntilIdle(name);
   }
 
   private String readQuantity() throws SQLException {
