@@ -12,4 +12,5 @@
 
 **Cost.** After a write on PostgreSQL, one catalog query for a change of the schema, and three round trips for each call, such as `prepareStatement`, of a connection with another schema. Repeating `setSchema` with the same name costs nothing.
 
-**Open.** As with `SET LOCAL`, earlier triggers get a schema that follows a write of the same local transaction. By reading, the same holds for `setSchema` on a connection that you have unwrapped.
+A second test found that earlier triggers still got a schema that follows a write of a later local transaction. That `setSchema` is now refused, as in 0.4, if the branch has written to a table with a deferrable trigger. On an unwrapped connection, they fire before it, or it is refused inside a local transaction.
+The tests are `setSchemaAfterWriteIsRefusedOnlyWithEarlierDeferredTriggers` and `deferredTriggerPrecedesSetSchemaOfUnwrappedConnection`.

@@ -10,6 +10,8 @@
 
 **Tests.** `HiddenEffectTest`: `searchPathBeforeSetSchemaDoesNotStayInPool` and `setSchemaBeforeCloseEndsSearchPath`.
 
+A second test found the same for MySQL's `USE` and `setCatalog`, which now share the mechanism. Its test is `setCatalogEndsDatabaseOfUseStatement`.
+
 **Cost.** One round trip for the first such statement of a borrowed connection.
 
 **Open.** By reading, a search path that a routine or a computed name sets before the first `setSchema` is still saved. Outside a branch, so is one whose name is a parameter.

@@ -90,6 +90,11 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lock.lock();
     try {
       checkOpen();
+      if (call.equals(DriverCall.BORROW)
+          && mayHavePendingTriggers
+          && mayRedirectTriggers(settings)) {
+        fireTriggersBeforeSchemaChange(settings);
+      }
       // The caller may be another connection than that of the latest statement.
       if (session == null
           || !session.isBegun()
@@ -260,6 +265,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       return;
     }
     getSession().settings.recordSqlChange(name);
+    if (name.equals(StatementEffects.SettingChange.CURRENT_DATABASE)) {
+      return;
+    }
     if (LocalSettings.maySelectOtherRows(name)) {
       lostUpdates.forgetRows(0);
     }
@@ -476,6 +484,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         // After a lock, its savepoints must stay, and a rollback makes the triggers pending again.
         mayHavePendingTriggers = transaction.access != Access.READ;
         hasFiredTriggers = !mayHavePendingTriggers;
+      } else {
+        checkSchemaChange(transaction.connection.getSettings());
       }
       if (getSession().values.switchUser(transaction.connection)) {
         lostUpdates.forgetRows(0);
@@ -511,6 +521,32 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
             && !transaction.access.mayWrite()
             && !transaction.hasFailedStatement
             && !transaction.hasSetConstraints);
+  }
+
+  /** Precedes a {@code setSchema} that takes effect at once, because the driver is exposed. */
+  private void fireTriggersBeforeSchemaChange(Map<String, DriverCall> settings)
+      throws SQLException {
+    try {
+      if (owner == null) {
+        LocalSettings.fireDeferredTriggers(getConnection());
+        mayHavePendingTriggers = false;
+      } else {
+        checkSchemaChange(settings);
+      }
+    } catch (SQLException failure) {
+      failBranch("a change of the schema failed with SQLSTATE " + failure.getSQLState());
+      throw failure;
+    }
+  }
+
+  /** PostgreSQL cannot fire the triggers of earlier local transactions without the owner's. */
+  private void checkSchemaChange(Map<String, DriverCall> settings) throws SQLException {
+    if (mayHavePendingTriggers
+        && mayRedirectTriggers(settings)
+        && LocalSettings.hasDeferrableTrigger(getConnection())) {
+      throw SqlStates.createRefusal(
+          "setSchema inside a local transaction, while an earlier one of its prepared branch may have pending deferred triggers, which would use the new schema. Call setSchema before the local transaction's first statement");
+    }
   }
 
   /** Returns whether {@code settings} may change the tables that a deferred trigger finds. */

@@ -47,6 +47,11 @@ final class LocalSettings {
     }
   }
 
+  /** Returns whether the branch has written to a table that has a deferrable trigger. */
+  static boolean hasDeferrableTrigger(Connection connection) throws SQLException {
+    return !Queries.queryStrings(connection, CONSTRAINT_RESET_SQL).isEmpty();
+  }
+
   /** A schema, a role or a policy's custom setting can give a table's name other rows. */
   static boolean maySelectOtherRows(String name) {
     return name.matches("(?i)|search_path|role|session_authorization|row_security|.*\\..*");

@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a borrowed connection the schema, catalog and other settings of the logical connection that
@@ -25,8 +24,8 @@ final class SessionSettings {
   /** The latest {@link DriverCall} or {@link Reset}. It is absent if the value is unknown. */
   private final Map<String, Object> appliedBySetter = new HashMap<>();
 
-  /** Restores the search path that the connection had in its pool. */
-  private @Nullable Reset schemaReset;
+  /** Those that were saved before SQL changed their setting. They run only after its setter. */
+  private final Map<String, Reset> initialResetsBySetter = new HashMap<>(0);
 
   private boolean hasSavedSearchPath;
 
@@ -45,7 +44,8 @@ final class SessionSettings {
       String setter = entry.getKey();
       if (appliedBySetter.get(setter) != entry.getValue()) {
         if (!resetsBySetter.containsKey(setter)) {
-          resetsBySetter.put(setter, saveSetting(setter));
+          Reset initialReset = initialResetsBySetter.get(setter);
+          resetsBySetter.put(setter, initialReset == null ? saveSetting(setter) : initialReset);
         }
         entry.getValue().invokeOn(connection);
         appliedBySetter.put(setter, entry.getValue());
@@ -116,40 +116,46 @@ final class SessionSettings {
   }
 
   /**
-   * Precedes SQL that changes the setting {@code name}. A later {@code setSchema} would otherwise
-   * take that search path for the pool's, and restore it for the connection's next user.
+   * Precedes SQL that changes the setting {@code name}. A later {@code setSchema} or {@code
+   * setCatalog} would otherwise take that value for the pool's, and restore it for the next user.
    */
   void recordSqlChange(String name) throws SQLException {
     if (name.equalsIgnoreCase("search_path")) {
-      saveInitialSchema();
+      saveInitialValue("setSchema");
+    } else if (name.equals(StatementEffects.SettingChange.CURRENT_DATABASE)) {
+      // An option of the driver decides which of them selects the database.
+      saveInitialValue("setSchema");
+      saveInitialValue("setCatalog");
     }
   }
 
   /**
-   * Takes the settings of a closed connection. If its last {@code setSchema} has never run, a
-   * search path that its SQL has set must end nevertheless, so the next {@link #applySettings}
-   * resets it.
+   * Takes the settings of a closed connection. If its last call of a setter has never run, a value
+   * that its SQL has set must end nevertheless, so the next {@link #applySettings} resets it.
    */
   @SuppressWarnings("ReferenceEquality")
   void recordClose(Map<String, DriverCall> callsBySetter) {
-    DriverCall call = callsBySetter.get("setSchema");
-    if (schemaReset != null && call != null && appliedBySetter.get("setSchema") != call) {
-      resetsBySetter.put("setSchema", schemaReset);
-      appliedBySetter.remove("setSchema");
-    }
+    initialResetsBySetter.forEach(
+        (setter, reset) -> {
+          DriverCall call = callsBySetter.get(setter);
+          if (call != null && appliedBySetter.get(setter) != call) {
+            resetsBySetter.put(setter, reset);
+            appliedBySetter.remove(setter);
+          }
+        });
   }
 
-  private Reset saveInitialSchema() throws SQLException {
-    if (schemaReset == null) {
-      schemaReset = dialect.saveSchema(connection);
+  private void saveInitialValue(String setter) throws SQLException {
+    if (!initialResetsBySetter.containsKey(setter)) {
+      Reset reset = resetsBySetter.get(setter);
+      initialResetsBySetter.put(setter, reset == null ? saveSetting(setter) : reset);
     }
-    return schemaReset;
   }
 
   private Reset saveSetting(String setter) throws SQLException {
     switch (setter) {
       case "setSchema" -> {
-        return saveInitialSchema();
+        return dialect.saveSchema(connection);
       }
       case "setCatalog" -> {
         String catalog = connection.getCatalog();

@@ -38,6 +38,9 @@ record StatementEffects(
   record SettingChange(String name, int parameterIndex, boolean isLocal) {
     /** The name of a {@code SET CONSTRAINTS}, which has no value to save. */
     static final String CONSTRAINT_MODES = "constraint modes";
+
+    /** The name of MySQL's {@code USE}. */
+    static final String CURRENT_DATABASE = "current database";
   }
 
   /** In ascending order. */

@@ -245,6 +245,9 @@ final class StatementScanner {
         recordSetCommand();
       } else if (keyword.equals("set")) {
         recordSystemVariables();
+      } else if (keyword.equals("use")) {
+        settingChanges.add(
+            new SettingChange(SettingChange.CURRENT_DATABASE, 0, /* isLocal= */ false));
       }
     } else if (!isQuery) {
       recordUnknownCode();

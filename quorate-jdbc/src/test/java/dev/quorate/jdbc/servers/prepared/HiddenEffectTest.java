@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 /** Effects that a statement's text does not show, and failures that the driver would misreport. */
 class HiddenEffectTest extends PreparedEngineTest {
@@ -188,6 +189,82 @@ class HiddenEffectTest extends PreparedEngineTest {
       }
       assertPoolHasInitialSchema();
     }
+  }
+
+  @Test
+  void setCatalogEndsDatabaseOfUseStatement() throws Exception {
+    assumeTrue(engine.isMysql());
+    try (ScratchDatabase tenant = new ScratchDatabase(engine)) {
+      for (String ending : List.of("close", "statement", "second connection")) {
+        try (GlobalTransaction transaction = instance.beginTransaction()) {
+          instance.runBound(
+              transaction.getContext(),
+              connection -> {
+                executeSql(connection, DEBIT_SQL);
+                executeSql(connection, "USE " + tenant.getName());
+                connection.setCatalog(database.getName());
+                if (ending.equals("statement")) {
+                  executeSql(connection, OTHER_DEBIT_SQL);
+                }
+              });
+          if (ending.equals("second connection")) {
+            instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+          }
+          transaction.commit();
+        }
+        try (Connection connection = instance.pool.getConnection()) {
+          assertThat(queryString(connection, "SELECT database()"))
+              .as(ending)
+              .isEqualTo(database.getName());
+        }
+      }
+    }
+  }
+
+  @Test
+  void setSchemaAfterWriteIsRefusedOnlyWithEarlierDeferredTriggers() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createAuditedTable();
+    for (String firstSql : List.of(DEBIT_SQL, "INSERT INTO payment VALUES (1)")) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        Throwable failure =
+            catchThrowable(
+                () ->
+                    instance.runBound(
+                        transaction.getContext(),
+                        connection -> {
+                          executeSql(connection, firstSql);
+                          connection.setAutoCommit(false);
+                          executeSql(connection, OTHER_DEBIT_SQL);
+                          connection.setSchema("tenant");
+                          executeSql(connection, "SELECT 1");
+                          connection.commit();
+                        }));
+        if (firstSql.equals(DEBIT_SQL)) {
+          assertThat(failure).isNull();
+        } else {
+          assertThat(failure).hasMessageContaining("pending deferred triggers");
+        }
+      }
+      waitUntilSettled();
+    }
+  }
+
+  @Test
+  void deferredTriggerPrecedesSetSchemaOfUnwrappedConnection() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createAuditedTable();
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            assertThat(connection.unwrap(PGConnection.class)).isNotNull();
+            executeSql(connection, "INSERT INTO payment VALUES (1)");
+            connection.setSchema("tenant");
+          });
+      transaction.commit();
+    }
+    assertThat(database.queryRows("SELECT entry FROM audit")).containsExactly("1");
   }
 
   private void assertPoolHasInitialSchema() throws SQLException {
