@@ -10,11 +10,10 @@
 |---|---|
 | The pool's level differs from the one that was read at startup, after `SET GLOBAL` or because the driver caches it | `IsolationCheck` asks the server once for each physical connection. After a difference, the instance treats every level as unknown |
 | Behind PgBouncer, a transaction that has set REPEATABLE READ gets a server session at READ COMMITTED | An instance behind a pooler treats every level as unknown once it has used a higher one |
-| Behind PgBouncer, a transaction at READ COMMITTED gets a session that was left at REPEATABLE READ | The same, if that instance has left it |
+| Behind PgBouncer, a transaction at READ COMMITTED gets a session that was left at REPEATABLE READ | The same. Another client may have left it, so behind a pooler `SHOW transaction_isolation` also travels with each transaction's first statement |
 
 **Test.** `DefaultIsolationTest` and `PooledIsolationTest`.
 
-**Cost.** One query for each new physical connection. With unknown levels, an instance replays more transactions and needs more round trips, as after `SET TRANSACTION` in SQL, until it restarts.
+**Cost.** One query for each new physical connection, and behind a pooler one statement without a round trip for each transaction. With unknown levels, an instance replays more transactions and needs more round trips, as after `SET TRANSACTION` in SQL, until it restarts.
 
-**Open.** The third form, if another client has left the level (`PooledIsolationTest`, expected to fail). Treating every level behind a pooler as unknown would slow every checkout there.
-`SET TRANSACTION` at each begin would be exact, but must precede the wrapper's leading queries, and those of its own round trip would take the snapshot early. Both were judged on paper.
+**Rejected, on paper.** Treating every level behind a pooler as unknown would slow every checkout there. `SET TRANSACTION` at each begin must precede the wrapper's leading queries, and a round trip of its own ends with a query, which takes the snapshot early.

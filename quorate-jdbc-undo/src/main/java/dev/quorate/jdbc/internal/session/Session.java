@@ -83,6 +83,7 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
   private @Nullable TableMetadata typedTable;
   private boolean hasApplicationSnapshot;
   private boolean hasEarlySnapshot;
+  private boolean hasScheduledIsolationQuery;
   private boolean isReadOnlyFlagSuspended;
   private SessionSupplier owner = () -> this;
 
@@ -138,6 +139,20 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
         new LeadingStatements.Entry(
             sender.applyCodeGuard(query),
             isLocking ? writeCounter.countCommand(consumer) : consumer));
+  }
+
+  /**
+   * Passes the isolation level of PostgreSQL's open transaction to {@code consumer}, in the round
+   * trip of the next statement. Only the first call of a transaction has an effect.
+   */
+  public void scheduleIsolationQuery(Consumer<String> consumer) {
+    if (isInTransaction() && !hasScheduledIsolationQuery) {
+      hasScheduledIsolationQuery = true;
+      addLeadingStatement(
+          new LeadingStatements.Entry(
+              new SqlBuilder("SHOW transaction_isolation"), // Unlike SELECT, it takes no snapshot.
+              rows -> consumer.accept(rows.next() ? String.valueOf(rows.getString(1)) : "")));
+    }
   }
 
   void addLeadingStatement(LeadingStatements.Entry entry) {
@@ -696,6 +711,7 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     hasBegunWithSql = false;
     hasApplicationSnapshot = false;
     hasEarlySnapshot = false;
+    hasScheduledIsolationQuery = false;
     sender.endTransaction();
     try {
       idleTimeout.endTransaction();

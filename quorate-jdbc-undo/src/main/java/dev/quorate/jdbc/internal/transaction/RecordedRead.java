@@ -180,6 +180,7 @@ public final class RecordedRead {
     previousValidatedKeys = isStale() ? Set.of() : validatedKeys;
     discardKeys();
     snapshot = holder.getSnapshot();
+    holder.verifyPooledIsolation();
   }
 
   /** Precedes each statement of a run. */

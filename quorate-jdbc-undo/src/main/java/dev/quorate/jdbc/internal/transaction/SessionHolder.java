@@ -493,6 +493,22 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return isAmbiguous;
   }
 
+  /**
+   * Precedes a statement that reads rows. Another client of a pooler may have left a higher level
+   * on the server session, whose later statements would read the first one's snapshot.
+   */
+  void verifyPooledIsolation() {
+    Session current = session;
+    if (participant.poolDefaults().hasPooler() && current != null && hasStatementSnapshots()) {
+      current.scheduleIsolationQuery(
+          level -> {
+            if (!level.endsWith("committed")) {
+              participant.hasSqlSetIsolation().set(true);
+            }
+          });
+    }
+  }
+
   /** Behind a pooler, {@code level} stays on a server session that any transaction may get. */
   private void recordPooledIsolation(int level) {
     if (level > Connection.TRANSACTION_READ_COMMITTED && participant.poolDefaults().hasPooler()) {

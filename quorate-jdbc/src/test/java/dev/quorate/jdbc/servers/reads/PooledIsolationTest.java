@@ -16,7 +16,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Behind PgBouncer, a transaction has the isolation level that its server session was left with.
@@ -49,7 +48,6 @@ final class PooledIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void readCommittedOnTheSessionOfAnotherClientReturnsNoUndoneWrite() throws Exception {
     runBehindPgbouncer(
         (writers, reader, otherClient) -> {
