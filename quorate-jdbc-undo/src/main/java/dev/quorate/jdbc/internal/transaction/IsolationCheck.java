@@ -2,7 +2,6 @@ package dev.quorate.jdbc.internal.transaction;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import java.sql.Connection;
@@ -38,8 +37,7 @@ final class IsolationCheck {
     if (session.getDialect().getSingleWriter().isPresent()) {
       return;
     }
-    Connection driverConnection =
-        ConnectionLease.findPhysicalConnection(session.getConnectionForSettings());
+    Connection driverConnection = session.getConnectionForSettings().unwrap(Connection.class);
     if (checkedConnections.policy().getIfPresentQuietly(driverConnection) != null) {
       return;
     }
