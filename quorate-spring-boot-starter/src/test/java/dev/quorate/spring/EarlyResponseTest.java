@@ -65,6 +65,8 @@ import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ProblemDetail;
 import org.springframework.http.ResponseEntity;
+import org.springframework.security.web.header.HeaderWriterFilter;
+import org.springframework.security.web.header.writers.frameoptions.XFrameOptionsHeaderWriter;
 import org.springframework.security.web.util.OnCommittedResponseWrapper;
 import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.ErrorResponse;
@@ -464,6 +466,25 @@ class EarlyResponseTest {
       response.getOutputStream().print(" tail");
     }
 
+    @GetMapping("/include-before-rollback")
+    void includeBeforeRollback(HttpServletRequest request, HttpServletResponse response)
+        throws Exception {
+      ThrowingConsumer<Transactions.Work> initiator = transactions::runGlobal;
+      new HeaderWriterFilter(List.of(new XFrameOptionsHeaderWriter()))
+          .doFilter(
+              request,
+              response,
+              (filteredRequest, filteredResponse) ->
+                  initiator.accept(
+                      () -> {
+                        response.setHeader("X-Order", "7");
+                        filteredRequest
+                            .getRequestDispatcher("/confirmation")
+                            .include(filteredRequest, filteredResponse);
+                        TransactionContext.getCurrent().markRollbackOnly();
+                      }));
+    }
+
     @GetMapping("/fragment")
     void writeFragment(HttpServletResponse response) throws Exception {
       transactions.runGlobal(() -> response.getOutputStream().print("fragment"));
@@ -844,6 +865,19 @@ class EarlyResponseTest {
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(String.join(" ", response.headers().allValues("Set-Cookie")))
         .matches(expectedCookies.replace("JSESSIONID", "JSESSIONID=\\w+; Path=/; HttpOnly"));
+    assertThat(response.headers().allValues("X-Frame-Options")).containsExactly("DENY");
+  }
+
+  @Test
+  void securityHeadersSurviveRollbackAfterInclude() throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + "/include-before-rollback");
+
+    HttpResponse<String> response =
+        HttpClient.newHttpClient()
+            .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+
+    assertThat(response.statusCode()).isEqualTo(500);
+    assertThat(response.headers().allValues("X-Order")).isEmpty();
     assertThat(response.headers().allValues("X-Frame-Options")).containsExactly("DENY");
   }
 

@@ -109,17 +109,20 @@ final class RevertibleHeaders extends HttpServletResponseWrapper {
   }
 
   /**
-   * Spring Security and Spring Session write their headers only once, at the first flush. These
-   * belong to the response, whatever the transaction's outcome.
+   * Spring Security and Spring Session write their headers only once, at the first flush. Spring
+   * Security also does so before an include. These belong to the response, whatever the
+   * transaction's outcome.
    */
   private static boolean isInCommitCallback() {
     return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(
-                    frame ->
-                        frame.getClassName().endsWith(".OnCommittedResponseWrapper")
-                            && frame.getMethodName().equals("doOnResponseCommitted")));
+        .walk(frames -> frames.anyMatch(RevertibleHeaders::isCommitCallback));
+  }
+
+  private static boolean isCommitCallback(StackWalker.StackFrame frame) {
+    return frame.getClassName().endsWith(".HeaderWriterFilter$HeaderWriterResponse")
+        ? frame.getMethodName().equals("onResponseCommitted")
+        : frame.getClassName().endsWith(".OnCommittedResponseWrapper")
+            && frame.getMethodName().equals("doOnResponseCommitted");
   }
 
   private synchronized void recordChange(
