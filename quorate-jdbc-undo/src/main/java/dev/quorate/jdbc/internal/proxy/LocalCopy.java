@@ -21,6 +21,7 @@ import dev.quorate.jdbc.internal.transaction.ReadPause;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SchemaClaimCheck;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.protocol.MarkHashes;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -54,6 +55,7 @@ final class LocalCopy {
   private final CopyStarter starter;
   private final Connection physical;
   private final CopyValidator validator;
+  private final ReadPause pause;
 
   /** Whether the application controls the transaction through the driver's connection. */
   private final boolean hasDriverTransaction;
@@ -76,6 +78,7 @@ final class LocalCopy {
     physical = session.getConnection();
     hasDriverTransaction =
         !session.isInTransaction() && !(physical.getAutoCommit() && idleCheck.isIdle());
+    pause = new ReadPause(participant);
     validator = new CopyValidator(participant, holder, connection.getTransaction());
   }
 
@@ -88,7 +91,7 @@ final class LocalCopy {
   }
 
   private Object startExport(String sql) throws SQLException {
-    try (ReadPause pause = new ReadPause(participant)) {
+    try (pause) {
       for (int attemptCount = 1; ; attemptCount++) {
         ReadPlan plan = planExport(sql);
         QueryKeys queryKeys = QueryKeys.computeForParameters(plan, Parameters.NONE, holder);
@@ -145,7 +148,7 @@ final class LocalCopy {
     if (plan.hasUncapturedWrites()
         || (!plan.isEmpty() && (!isQuery || plan.accessesTablesDuringFetch()))) {
       throw SqlErrors.createRefusal(
-          "COPY TO of a statement that writes or locks rows, or calls a VOLATILE routine that uses a table; run it through a Statement");
+          "COPY TO of a statement that writes or locks rows, or calls a VOLATILE routine that uses a table; declare a routine that only reads STABLE, or run the statement without COPY");
     }
     return plan;
   }
@@ -183,6 +186,10 @@ final class LocalCopy {
     RecordedRead read;
     try {
       awaitWriters(plan, allKeys); // The imported rows would block their undos.
+      if (writeKeys.stream().filter(LocalCopy::matchesWholeTable).count() > 1) {
+        // A new writer could wait for the import's lock on a parent row, and so never end.
+        validator.awaitPause(pause, writeKeys);
+      }
       read = validator.beginRead(plan, idleCheck.isIdle() || isReadCommitted());
       if (!hasDriverTransaction) {
         ownsTransaction = connection.isAutoCommit();
@@ -224,11 +231,18 @@ final class LocalCopy {
           }
           if (method.getName().equals("endCopy") && tryEndImport()) {
             finishImport(plan, read, readKeys, writeKeys);
-          } else if (method.getName().equals("cancelCopy") && tryEndImport() && ownsTransaction) {
-            connection.rollback();
+          } else if (method.getName().equals("cancelCopy") && tryEndImport()) {
+            pause.close();
+            if (ownsTransaction) {
+              connection.rollback();
+            }
           }
           return result;
         });
+  }
+
+  private static boolean matchesWholeTable(ReadKey key) {
+    return key instanceof ReadKey.MarkPattern mark && MarkHashes.matchesWholeTable(mark.pattern());
   }
 
   private static boolean isActive(Object operation, Class<?> type) throws SQLException {
@@ -252,7 +266,7 @@ final class LocalCopy {
   private void finishImport(
       ReadPlan plan, RecordedRead read, Set<ReadKey> readKeys, Set<ReadKey> writeKeys)
       throws SQLException {
-    try {
+    try (pause) {
       Set<ReadKey> keys = new HashSet<>(readKeys);
       keys.addAll(verifyPlan(plan));
       ReadStatus status = validator.validateRead(read, keys);
@@ -331,6 +345,7 @@ final class LocalCopy {
   }
 
   private void abortTransaction(Exception failure) {
+    pause.close();
     if (hasDriverTransaction) {
       try {
         Queries.executeSql(physical, "ROLLBACK");
@@ -344,6 +359,7 @@ final class LocalCopy {
   }
 
   private void endOwnTransaction(Exception failure) {
+    pause.close();
     try {
       if (ownsTransaction) {
         connection.rollback();

@@ -176,6 +176,28 @@ final class UnwrappedCopyTest extends UndecidedWriteTest {
   }
 
   @Test
+  void importEndsADeadlockWithAWriterOfItsParent() throws Exception {
+    restartInstance(DataSourceOptions.builder().setLockWaitTimeout(Duration.ofMinutes(10)));
+    database.execute("CREATE TABLE line (id INT PRIMARY KEY, stock_id INT REFERENCES stock)");
+    GlobalTransaction writer = wrapped.beginTransaction();
+    try (Connection connection = openConnection()) {
+      CopyIn operation = getManager(connection).copyIn("COPY line FROM STDIN");
+      writeRow(operation, "1\t1\n");
+      wrapped.executeAsync(writer, "INSERT INTO line VALUES (9, 2)").join();
+      CompletableFuture<Void> lockingRead =
+          CompletableFuture.runAsync(
+                  () -> createWait().until(() -> wrapped.readStatus().waiterCount() > 0))
+              .thenCompose(
+                  ignored ->
+                      wrapped.executeAsync(writer, "SELECT 1 FROM stock WHERE id = 1 FOR UPDATE"));
+
+      assertSerializationFailure(operation::endCopy);
+      lockingRead.join(); // It fails if the import has outlasted the writer's timeout.
+    }
+    wrapped.rollBack(writer);
+  }
+
+  @Test
   void importsBelongToTheirTransactions() throws Exception {
     try (Connection connection = openConnection()) {
       connection.setAutoCommit(false);
