@@ -444,6 +444,23 @@ class ResourceMoveTest {
   }
 
   @Test
+  void recoveredGroupAsksAGroupThatWasAddedAfterItsBackup() {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    cluster.unreachableGroupIds = Set.of(0, 2, 3);
+    source.group.forceRecovery(1_900_000_000_000L);
+    Call claim = startClaim(connectInstance(1, 0), 0, 0);
+    cluster.runFor(100);
+
+    source.group.raisedGroupCount = 4;
+    cluster.unreachableGroupIds = Set.of(3);
+    cluster.runFor(5_100);
+
+    assertThat(claim.getStatus()).isEqualTo(Status.MOVED);
+    assertThat(claim.getReply().getDetail()).contains("the groups [3]");
+  }
+
+  @Test
   void repeatedInstallationAcceptsTheCheckpointsOfTheLostOne() {
     cluster.formatVersion = FormatVersions.V5;
     assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);

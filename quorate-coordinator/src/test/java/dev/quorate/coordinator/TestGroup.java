@@ -28,6 +28,9 @@ final class TestGroup implements GroupRuntime {
   /** While set, the group uses {@link #sendToGroupAtCommit}. */
   boolean sendsAtCommit;
 
+  /** The value of {@link #getGroupCount}. */
+  int raisedGroupCount;
+
   private final List<Runnable> sendsAtNextCommit = new ArrayList<>();
   private final TestCluster cluster;
   private LoopAdmission admission = new LoopAdmission(() -> 0, /* loopCount= */ 1);
@@ -120,6 +123,11 @@ final class TestGroup implements GroupRuntime {
     List<Runnable> passed = List.copyOf(barriers);
     barriers.clear();
     passed.forEach(Runnable::run);
+  }
+
+  @Override
+  public int getGroupCount() {
+    return raisedGroupCount;
   }
 
   @Override

@@ -19,6 +19,7 @@ public final class LocationInquiry {
   private final long resourceId;
   private final BitSet unansweredGroupIds = new BitSet();
   private final long reportTimeMs;
+  private int askedGroupCount;
   private long retransmitMs;
   private int latestEpoch;
   private int redirectGroupId;
@@ -27,8 +28,14 @@ public final class LocationInquiry {
     this.context = context;
     this.resourceId = resourceId;
     reportTimeMs = context.nowMs + REPORT_DELAY_MS;
-    unansweredGroupIds.set(0, context.groupCount);
+    addUnaskedGroups();
+  }
+
+  /** A node that was restored from a backup learns of later groups only from its peers. */
+  private void addUnaskedGroups() {
+    unansweredGroupIds.set(askedGroupCount, context.groupCount);
     unansweredGroupIds.clear(context.groupId);
+    askedGroupCount = context.groupCount;
   }
 
   public boolean hasLaterEpoch() {
@@ -60,6 +67,7 @@ public final class LocationInquiry {
 
   /** Returns whether the inquiry has ended, and otherwise repeats the unanswered queries. */
   public boolean tryFinish() {
+    addUnaskedGroups();
     if (unansweredGroupIds.isEmpty()) {
       return true;
     } else if (context.nowMs >= retransmitMs) {
