@@ -24,6 +24,6 @@ older than 20 s, as after an idle time or failed checks, is now replaced before 
 **Still open.** A disconnected standby without a slot, or one that reads archived logs, leaves the primary in the same state as no standby.
 Refusing both would refuse every single server.
 
-**Test.** `DatabaseMoveTest#slotOfDisconnectedStandbyRefusesTheFirstBranchAfterAnIdleTime`. Expected to fail: `#disconnectedStandbyWithoutSlotIsNoticed`.
+**Test.** `DatabaseMoveTest#slotOfDisconnectedStandbyRefusesTheFirstBranchAfterAnIdleTime`. Expected to fail: `#disconnectedStandbyWithoutSlotIsReported`.
 
 The fallback of semi-synchronous replication is closed in [semi-synchronous-replication.md](../../decisions/jdbc/semi-synchronous-replication.md).
