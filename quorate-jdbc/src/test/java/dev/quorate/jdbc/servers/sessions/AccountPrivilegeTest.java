@@ -72,6 +72,17 @@ final class AccountPrivilegeTest {
   }
 
   @Test
+  void globalSelectPrivilegeDoesNotHideParentTable() throws Exception {
+    grantDocumentedPrivileges();
+    grantPrivileges("SELECT", "*");
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id))");
+    wrapDatabase();
+
+    wrapped.assertWaits("INSERT INTO stock VALUES (2, 10, 2)", "INSERT INTO line VALUES (1, 2)");
+  }
+
+  @Test
   void triggerIsRefusedWithoutTriggerPrivilege() throws Exception {
     grantPrivileges("REFERENCES", "*");
     database.execute(

@@ -489,26 +489,66 @@ final class MysqlCatalog {
    */
   private List<Constraint> readConstraints(Connection connection, TableName table)
       throws SQLException {
-    return Queries.queryRows(
-        connection,
-        """
+    List<Constraint> constraints =
+        Queries.queryRows(
+            connection,
+            """
         /*M! SET STATEMENT lock_wait_timeout = 1 FOR */
         SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema,
-          referenced_table_name, delete_rule, update_rule
+          COALESCE(referenced_table_name, ''), delete_rule, update_rule
         FROM information_schema.referential_constraints
         WHERE (%s OR ? IN (table_name, referenced_table_name))
           AND constraint_schema NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')
         ORDER BY 1, 2, 3
         """
-            .formatted(settings.isMariadb()),
-        row ->
+                .formatted(settings.isMariadb()),
+            row ->
+                new Constraint(
+                    readTableName(row, 1),
+                    row.getString(3),
+                    readTableName(row, 4),
+                    ForeignKey.Action.parseRule(row.getString(6)),
+                    ForeignKey.Action.parseRule(row.getString(7))),
+            table.name());
+    return constraints.stream().anyMatch(each -> each.parentTable().name().isEmpty())
+        ? resolveHiddenParents(connection, constraints)
+        : constraints;
+  }
+
+  /**
+   * MariaDB's referential_constraints hides the parent from an account with SELECT ON *.*. See
+   * journal/bugs/undo/global-select-hides-parent-table.md.
+   */
+  private static List<Constraint> resolveHiddenParents(
+      Connection connection, List<Constraint> constraints) throws SQLException {
+    record ConstraintName(TableName childTable, String name) {}
+    Map<ConstraintName, TableName> parents = new HashMap<>();
+    Queries.queryRows(
+            connection,
+            """
+            /*M! SET STATEMENT lock_wait_timeout = 1 FOR */
+            SELECT table_schema, table_name, constraint_name, referenced_table_schema, referenced_table_name
+            FROM information_schema.key_column_usage WHERE referenced_table_name IS NOT NULL
+              AND table_schema NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')
+            """,
+            row ->
+                Map.entry(
+                    new ConstraintName(readTableName(row, 1), row.getString(3)),
+                    readTableName(row, 4)))
+        .forEach(entry -> parents.put(entry.getKey(), entry.getValue()));
+    List<Constraint> resolved = new ArrayList<>();
+    for (Constraint each : constraints) {
+      TableName parent =
+          each.parentTable().name().isEmpty()
+              ? parents.get(new ConstraintName(each.childTable(), each.name()))
+              : each.parentTable();
+      if (parent != null) {
+        resolved.add(
             new Constraint(
-                readTableName(row, 1),
-                row.getString(3),
-                readTableName(row, 4),
-                ForeignKey.Action.parseRule(row.getString(6)),
-                ForeignKey.Action.parseRule(row.getString(7))),
-        table.name());
+                each.childTable(), each.name(), parent, each.deleteAction(), each.updateAction()));
+      }
+    }
+    return resolved;
   }
 
   private List<ForeignKey> readForeignKeys(
