@@ -37,12 +37,15 @@ public final class CatalogEffects {
   /**
    * Has a row for each table whose triggers, checks, indexes, policies or columns can reach a
    * routine of this name, and one of nulls if a type, an operator or the like can. Only the text of
-   * most bodies shows their calls. An undo evaluates no default.
+   * most bodies shows their calls. An undo evaluates no default. Outside the home schema it omits a
+   * routine that the account cannot change, such as that of another service.
    */
   private static final String POSTGRESQL_CALLERS_SQL =
       """
       WITH RECURSIVE called AS (
-        SELECT oid, proname FROM pg_catalog.pg_proc WHERE proname = ?
+        SELECT p.oid, proname FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+        WHERE proname = ? AND (nspname = ?
+          OR pg_has_role(session_user, proowner, 'MEMBER') OR pg_has_role(session_user, nspowner, 'MEMBER'))
         UNION SELECT caller.oid, caller.proname FROM called JOIN pg_catalog.pg_proc caller
           ON caller.oid >= 16384 AND (strpos(lower(caller.prosrc), lower(called.proname)) > 0
             OR strpos(CAST(caller.prosqlbody AS text), concat(':funcid ', called.oid, ' ')) > 0))
@@ -187,7 +190,8 @@ public final class CatalogEffects {
                         new Identifier(row.getString(1), true),
                         new Identifier(row.getString(2), true)));
     return isPostgresql()
-        ? Queries.queryRows(connection, POSTGRESQL_CALLERS_SQL, mapper, name)
+        ? Queries.queryRows(
+            connection, POSTGRESQL_CALLERS_SQL, mapper, name, dialect.getHomeSchema())
         : InformationSchema.queryRows(connection, MYSQL_CALLERS_SQL, mapper, name, name);
   }
 }

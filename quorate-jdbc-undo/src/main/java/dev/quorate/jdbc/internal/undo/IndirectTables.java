@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ final class IndirectTables {
           relkind IN ('v', 'm') OR relispartition AS grants_access, '' AS code
         FROM pg_catalog.pg_class WHERE relkind IN ('r', 'p', 'v', 'm') AND lower(relname) IN (TABLE candidate)
         UNION ALL SELECT CAST('pg_catalog.pg_proc' AS regclass), oid, pronamespace, proname, false,
-          pg_function_is_visible(oid), true, prosecdef,
+          pg_function_is_visible(oid), true, prosecdef AND pg_get_userbyid(proowner) <> current_user,
           concat_ws(' ', prosrc, proconfig, CASE WHEN prosecdef THEN CAST(pronamespace AS regnamespace) END)
         FROM pg_catalog.pg_proc WHERE oid >= 16384 AND lower(proname) IN (TABLE candidate))
       SELECT nspname, name, is_table, is_visible, code, is_accessible, grants_access, (
@@ -102,8 +103,13 @@ final class IndirectTables {
    *
    * @param schema resolves the unqualified names on MariaDB and MySQL
    * @param isPrivileged whether it may use objects on which the account has no privilege
+   * @param tableNames the only names in {@code text} that can be tables; null if any can
    */
-  private record Source(String text, @Nullable String schema, boolean isPrivileged) {}
+  private record Source(
+      String text,
+      @Nullable String schema,
+      boolean isPrivileged,
+      @Nullable Set<String> tableNames) {}
 
   private final Connection connection;
   private final boolean isPostgresql;
@@ -139,13 +145,25 @@ final class IndirectTables {
       codeNames.addAll(extractNames(sql));
     }
     analyzeCode(code.toString());
-    pendingSources.add(new Source(code.toString(), defaultSchema, /* isPrivileged= */ false));
+    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    pendingSources.add(
+        new Source(
+            code.toString(), defaultSchema, /* isPrivileged= */ false, findTableNames(effects)));
     while (!pendingSources.isEmpty()) {
       Source source = pendingSources.remove();
       if (visitedSources.add(source)) {
         addUsedObjects(source);
       }
     }
+  }
+
+  /** Returns null unless the parser has told the tables of {@code effects} from their columns. */
+  private static @Nullable Set<String> findTableNames(MigrationEffects effects) {
+    return effects.kind() == MigrationEffects.Kind.UNKNOWN || effects.dependsOnCatalog()
+        ? null
+        : effects.relations().stream()
+            .map(relation -> foldName(relation.name().text()))
+            .collect(Collectors.toSet());
   }
 
   Set<TableName> getTables() {
@@ -169,8 +187,10 @@ final class IndirectTables {
               || (isPostgresql
                   ? object.isVisible || searchPathNames.contains(schema)
                   : object.name.schema().equals(source.schema));
+      Set<String> objectNames =
+          object.isTable && source.tableNames != null ? source.tableNames : names;
       if (!matchesSchema
-          || !names.contains(foldName(object.name.name()))
+          || !objectNames.contains(foldName(object.name.name()))
           || object.name.name().startsWith("quorate_")
           || !(object.isAccessible || source.isPrivileged)) {
         continue;
@@ -187,7 +207,11 @@ final class IndirectTables {
       }
       for (String text : texts) {
         pendingSources.add(
-            new Source(text, object.name.schema(), source.isPrivileged || object.grantsAccess));
+            new Source(
+                text,
+                object.name.schema(),
+                source.isPrivileged || object.grantsAccess,
+                /* tableNames= */ null));
       }
     }
   }

@@ -201,6 +201,58 @@ final class OtherResourceMigrationTest extends EngineTest {
   }
 
   @Test
+  void columnWithNameOfOtherTableIsNotRefused() throws Exception {
+    database.execute(
+        "CREATE TABLE item (id INT PRIMARY KEY, price INT, %s INT, FOREIGN KEY (id) REFERENCES stock (id))"
+            .formatted(otherSchema));
+    DataSource source = createAccount();
+    database.execute("GRANT SELECT ON %s.price TO %s".formatted(otherSchema, database.getName()));
+
+    runScript(source, "UPDATE item SET price = 1, %s = 1".formatted(otherSchema));
+    assertThatThrownBy(
+            () ->
+                runScript(
+                    source,
+                    "UPDATE item SET price = (SELECT max(id) FROM %s.price)"
+                        .formatted(otherSchema)))
+        .hasMessageContaining(otherSchema + ".quorate_undo");
+  }
+
+  @Test
+  void ownDefinerRoutineIgnoresInaccessibleTable() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has a search path");
+    database.execute("CREATE TABLE price (id INT PRIMARY KEY)");
+    DataSource source = createAccount();
+    database.execute(
+        "CREATE FUNCTION count_prices() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET search_path = %s, %s AS 'SELECT count(*) FROM price'"
+            .formatted(database.getName(), otherSchema));
+    String sql = "UPDATE stock SET depot = count_prices()";
+
+    assertThatThrownBy(() -> runScript(source, sql))
+        .hasMessageContaining(otherSchema + ".quorate_undo");
+    database.execute("ALTER FUNCTION count_prices OWNER TO " + database.getName());
+    runScript(source, sql);
+  }
+
+  @Test
+  void replacedFunctionIgnoresEqualNameOfOtherAccount() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "The others hide another account's triggers");
+    String sql =
+        "CREATE OR REPLACE FUNCTION touch_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'";
+    String triggerFormat =
+        "CREATE TRIGGER touch BEFORE UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION touch_row()";
+    other.getDatabase().execute(sql, triggerFormat.formatted("price"));
+    DataSource source = createAccount();
+    database.execute("GRANT CREATE ON SCHEMA %1$s TO %1$s".formatted(database.getName()));
+
+    runScript(source, sql + "\n" + triggerFormat.formatted("stock"));
+    GlobalTransaction writer = wrapped.beginTransaction();
+    wrapped.execute(writer, "DELETE FROM stock WHERE id = 1");
+    assertThatThrownBy(() -> runScript(source, sql)).hasMessageContaining(TIMEOUT_MESSAGE);
+    wrapped.rollBack(writer);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void copyFromHiddenTableFailsBesideItsWriter() throws Exception {
     String table = otherSchema + ".price";
