@@ -5,11 +5,9 @@ import { removeQuotes, type ScriptEffects } from "./statements.js";
 const MAX_ROW_COUNT = 1_000;
 const UUID_TYPE_ID = 2950;
 
-/** Booleans, numbers, text, UUIDs and JSON. */
+/** Booleans, numbers, text, UUIDs and JSON. Libraries replace a modification time in each update. */
 const COMPARABLE_TYPE_IDS = new Set([16, 20, 21, 23, 25, 114, 701, 1042, 1043, 1700, 2950, 3802]);
 const DATE_TYPE_ID = 1082;
-/** The default parser drops their microseconds, so a parsed value does not identify a row. */
-const TIMESTAMP_TYPE_IDS = new Set([1114, 1184]);
 const FIRST_USER_TYPE_ID = 16384;
 
 /** With these, the columns of a result's row need not belong to one row of their table. */
@@ -113,7 +111,7 @@ interface Read {
   equalities: Map<string, string>;
   /** The index in each row of a column, by the result of `formatColumnId`. */
   indexesByColumnId: Map<string, number>;
-  /** The keys of `indexesByColumnId` whose text can depend on a setting, such as the time zone. */
+  /** The keys of `indexesByColumnId` whose text can depend on a setting, such as `DateStyle`. */
   settingDependentIds: string[];
   rows: ReadRow[];
 }
@@ -154,10 +152,7 @@ export class LostUpdateCheck {
     const settingDependentIds: string[] = [];
     const keys: (string | number)[] = [];
     for (const [index, { name, tableID, columnID, dataTypeID }] of fields.entries()) {
-      const dependsOnSettings =
-        dataTypeID === DATE_TYPE_ID ||
-        TIMESTAMP_TYPE_IDS.has(dataTypeID) ||
-        dataTypeID >= FIRST_USER_TYPE_ID;
+      const dependsOnSettings = dataTypeID === DATE_TYPE_ID || dataTypeID >= FIRST_USER_TYPE_ID;
       const isComparable = dependsOnSettings
         ? !this.#mayHaveChangedSettings
         : COMPARABLE_TYPE_IDS.has(dataTypeID);
@@ -341,7 +336,7 @@ class CurrentRows {
   createKeyLookup(read: Read, column: Column): (row: ReadRow) => Set<CurrentRow> {
     const typeId = this.rows[0]?.values.get(column.name)?.typeId ?? 0;
     const index = findIndex(read, column);
-    if (index === undefined || TIMESTAMP_TYPE_IDS.has(typeId)) {
+    if (index === undefined) {
       const rows =
         this.#getIndex(column, keepText).get(findConstant(read, column, typeId)) ?? NO_ROWS;
       return () => rows;

@@ -247,8 +247,11 @@ export class RowStatement {
         }
       }
     }
+    // The rows must be locked in the upsert's order, which the application may have sorted.
+    const cases = conditions.map((sql, rowIndex) => `WHEN ${sql} THEN ${String(rowIndex)}`);
+    const orderSql = conditions.length > 1 ? ` ORDER BY CASE ${cases.join(" ")} END` : "";
     return this.tokens[index] === "do" && conditions.length > 0
-      ? { sql: `FROM ${tableSql} WHERE ${conditions.join(" OR ")}`, values }
+      ? { sql: `FROM ${tableSql} WHERE ${conditions.join(" OR ")}${orderSql}`, values }
       : undefined;
   }
 

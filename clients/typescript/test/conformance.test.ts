@@ -674,7 +674,7 @@ async function findFailure(statements: string[], concurrentSql = ""): Promise<st
   return failure ?? "a commit";
 }
 
-test("keys of type date and enum, and timestamp values, are checked", async () => {
+test("keys of type date and enum are checked, and a modification time is not", async () => {
   await observer.query("CREATE TYPE currency AS ENUM ('EUR')");
   for (const [typeSql, valueSql] of [
     ["date", "'2020-01-02'"],
@@ -683,12 +683,8 @@ test("keys of type date and enum, and timestamp values, are checked", async () =
     await createItem(typeSql, valueSql);
     const statements = ["SELECT * FROM item", "UPDATE item SET amount = 5, due_at = '2021-01-01'"];
     assert.equal(await findFailure(statements), "a commit");
-    for (const assignment of ["amount = 8", "due_at = now()"]) {
-      assert.match(
-        await findFailure(statements, `UPDATE item SET ${assignment}`),
-        CONFLICT_MESSAGE,
-      );
-    }
+    assert.match(await findFailure(statements, "UPDATE item SET amount = 8"), CONFLICT_MESSAGE);
+    assert.equal(await findFailure(statements, "UPDATE item SET due_at = now()"), "a commit");
   }
 });
 
@@ -767,6 +763,27 @@ test("the check's queries and parser calls do not grow with the product of reads
     assert.ok(parseText.mock.callCount() <= 2 * rowCount, `${parseText.mock.callCount()} calls`);
   });
   assert.equal(failure, undefined);
+});
+
+test("the check locks the rows of an upsert in their order", async () => {
+  await createItem("int", "2");
+  await observer.query("INSERT INTO item VALUES (1, 9)");
+  await useClient(observer, async (holder) => {
+    await holder.query("BEGIN; SELECT FROM item WHERE id = 1 FOR UPDATE");
+    const failure = findFailure([
+      "SELECT * FROM item",
+      `INSERT INTO item VALUES (1, 5), (2, 5) ON CONFLICT (id) ${UPSERT_ACTION}`,
+    ]);
+    try {
+      await waitUntil(
+        async () => (await observer.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount !== 0,
+      );
+      await holder.query("SELECT FROM item WHERE id = 2 FOR UPDATE NOWAIT");
+    } finally {
+      await holder.query("ROLLBACK");
+      await failure;
+    }
+  });
 });
 
 test("a lazy query runs in the scope of the function that returns it", async () => {

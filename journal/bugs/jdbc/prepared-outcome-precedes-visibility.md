@@ -15,6 +15,8 @@
 
 **Tests.** `ReportedCommitTest`. `PreparedBranchTest#writeIsInvisibleUntilCommitReturns` now learns of the decision through another client.
 
-**Cost.** In a process with a prepared database, each reply of COMMITTED takes a query. While that database is unreachable, those replies fail, also for transactions that never used it, and Spring's polled callbacks wait. So do the initiator's, while a participant is stopped or its branch is parked.
+**Cost.** In a process with a prepared database, each reply of COMMITTED takes a query. The initiator's replies fail, and its polled callbacks wait, while a participant is stopped or its branch is parked.
 
-**Open.** A client that has not requested the commit does not wait for another service's database. `clientWithoutTheResourceOrTheCommitReportsOnlyVisibleCommit` is expected to fail.
+The first version also failed every reply while a database was unreachable, which a model reported as a regression. Now only a listed transaction fails. If the database hangs, the first replies wait for the request timeout. The test is `failingDatabaseDoesNotFailOutcomeOfUnrelatedCommit`.
+
+**Open.** A client that has not requested the commit does not wait for another service's database, or for an unreachable one, which can still have the branch when it returns. `clientWithoutTheResourceOrTheCommitReportsOnlyVisibleCommit` is expected to fail.

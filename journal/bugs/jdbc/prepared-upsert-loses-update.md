@@ -13,4 +13,6 @@ The check locks only a row that the branch has read, so it takes no gap lock for
 
 **Cost.** One round trip for each row of an upsert that replaces a value which the branch has read, and two for a table's first one. Two such transactions without any lock now conflict, where the later one won.
 
+A model found that the first version scanned all read rows for each upserted one: 11.5 s for a batch of 30,000, against 0.55 s. A hash set of the read keys now filters them. No test pins that, because it shows only as CPU time.
+
 **Open.** `MERGE`, `INSERT ... SELECT`, and [an upsert after an empty result](../../decisions/jdbc/prepared-lost-updates.md#an-upsert-after-an-empty-result).

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -66,12 +67,14 @@ final class LostUpdateCheck {
       int writeCount,
       long index) {
     boolean hasKey(Map<String, String> expectedKey) {
-      return expectedKey.entrySet().stream()
-          .allMatch(
-              entry ->
-                  entry
-                      .getValue()
-                      .equals(values.getOrDefault(entry.getKey(), key.get(entry.getKey()))));
+      for (Map.Entry<String, String> entry : expectedKey.entrySet()) {
+        if (!entry
+            .getValue()
+            .equals(values.getOrDefault(entry.getKey(), key.get(entry.getKey())))) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 
@@ -80,6 +83,8 @@ final class LostUpdateCheck {
 
   /** One read of {@code column}, after {@code writeCount} writes of the branch. */
   private record ReadValue(String column, String text, int writeCount) {}
+
+  private record KeyColumns(String table, Set<String> names) {}
 
   private final PreparedResource resource;
 
@@ -227,10 +232,11 @@ final class LostUpdateCheck {
   void checkExecution(
       Connection connection, String sql, StatementEffects effects, List<BoundStatement> executions)
       throws SQLException {
+    Map<KeyColumns, Set<Map<String, String>>> readKeysByColumns = new HashMap<>(0);
     for (BoundStatement execution : executions) {
       Upsert upsert = execution.shape().upsert();
       if (upsert != null) {
-        checkUpsert(connection, execution, upsert);
+        checkUpsert(connection, execution, upsert, readKeysByColumns);
       } else if (execution.shape().isUpdate()) {
         if (!effects.callsUnknownCode()) {
           checkRowsByPrimaryKey(connection, execution);
@@ -262,10 +268,19 @@ final class LostUpdateCheck {
     }
   }
 
-  private void checkUpsert(Connection connection, BoundStatement execution, Upsert upsert)
+  /**
+   * {@code readKeysByColumns} caches {@link #listReadKeys} for all rows of a statement or batch.
+   */
+  private void checkUpsert(
+      Connection connection,
+      BoundStatement execution,
+      Upsert upsert,
+      Map<KeyColumns, Set<Map<String, String>>> readKeysByColumns)
       throws SQLException {
     String table = execution.formatTable();
-    if (!hasReadTable(table)) {
+    if (readKeysByColumns
+        .computeIfAbsent(new KeyColumns(table, Set.of()), this::listReadKeys)
+        .isEmpty()) {
       return;
     }
     PreparedDatabase database = resource.database();
@@ -276,12 +291,27 @@ final class LostUpdateCheck {
     }
     for (BoundStatement update :
         execution.splitUpsert(upsert, definition, database.dialect.needsUntypedStrings())) {
-      checkUpdate(connection, update);
+      Map<String, String> key = update.formatKey();
+      if (readKeysByColumns
+          .computeIfAbsent(new KeyColumns(table, key.keySet()), this::listReadKeys)
+          .contains(key)) {
+        checkUpdate(connection, update);
+      }
     }
   }
 
-  private synchronized boolean hasReadTable(String table) {
-    return rows.stream().anyMatch(row -> row.table.equals(table));
+  /** Returns the values that each read row of the table has for {@code columns}. */
+  private synchronized Set<Map<String, String>> listReadKeys(KeyColumns columns) {
+    Set<Map<String, String>> keys = new HashSet<>();
+    for (Row row : rows) {
+      if (row.table.equals(columns.table())) {
+        Map<String, String> key = new HashMap<>(row.key);
+        key.putAll(row.values);
+        key.keySet().retainAll(columns.names());
+        keys.add(key);
+      }
+    }
+    return keys;
   }
 
   /** Covers an update whose condition is not the primary key, if the branch has read that key. */

@@ -87,8 +87,10 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
 
   /** Returns the age of each prepared transaction by its id. */
   Map<Long, Duration> listPrepared() throws SQLException {
-    return mainConnection.runAction(
-        session -> database.dialect.listPrepared(session.getConnection()));
+    Map<Long, Duration> agesById =
+        mainConnection.runAction(session -> database.dialect.listPrepared(session.getConnection()));
+    visibilityWaits.recordSuccess();
+    return agesById;
   }
 
   /** Runs {@code query} between two batches, in autocommit mode. */

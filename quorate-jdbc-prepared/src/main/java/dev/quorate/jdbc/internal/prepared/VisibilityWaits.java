@@ -19,53 +19,77 @@ import org.slf4j.LoggerFactory;
 final class VisibilityWaits {
   private static final Logger LOGGER = LoggerFactory.getLogger(VisibilityWaits.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration FAILURE_BACKOFF = Duration.ofMillis(500);
 
   /** Returns the ids of the resource's prepared transactions. */
   interface PreparedQuery {
     Set<Long> listTransactionIds() throws SQLException;
   }
 
-  private record Wait(long transactionId, CompletableFuture<Boolean> result) {}
+  private record Wait(
+      long transactionId, CompletableFuture<Boolean> result, AtomicBoolean isListed) {}
 
   private final PreparedQuery query;
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isPolling = new AtomicBoolean();
 
+  /** Whether a query has failed, or outlasted a wait, since the latest successful one. */
+  private volatile boolean isUnreachable;
+
   VisibilityWaits(PreparedQuery query) {
     this.query = query;
   }
 
-  /** The result is false if no query within {@code timeout} has shown the transaction's end. */
+  /** Follows each successful listing of the prepared transactions, such as the periodic one. */
+  void recordSuccess() {
+    isUnreachable = false;
+  }
+
+  /**
+   * The result is false only if the database has listed the transaction, and has not shown its end
+   * within {@code timeout} or before a failure. An outage must not fail transactions that never
+   * used this database.
+   */
   CompletableFuture<Boolean> awaitEnd(long transactionId, Duration timeout) {
-    Wait wait = new Wait(transactionId, new CompletableFuture<>());
+    if (isUnreachable) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Wait wait = new Wait(transactionId, new CompletableFuture<>(), new AtomicBoolean());
     waits.add(wait);
     if (isPolling.compareAndSet(false, true)) {
       BatchRunner.THREADS.execute(this::pollDatabase);
     }
     return wait.result()
         .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .whenComplete((isVisible, failure) -> waits.remove(wait));
+        .thenApply(
+            hasEnded -> {
+              waits.remove(wait);
+              if (!hasEnded && !wait.isListed().get()) {
+                isUnreachable = true;
+              }
+              return hasEnded || !wait.isListed().get();
+            });
   }
 
   private void pollDatabase() {
     // An earlier query could precede the prepare of a later wait's transaction.
     List<Wait> currentWaits = List.copyOf(waits);
-    Duration delay = FAILURE_BACKOFF;
     try {
       Set<Long> preparedIds = currentWaits.isEmpty() ? Set.of() : query.listTransactionIds();
       for (Wait wait : currentWaits) {
-        if (!preparedIds.contains(wait.transactionId())) {
+        if (preparedIds.contains(wait.transactionId())) {
+          wait.isListed().set(true);
+        } else {
           wait.result().complete(true);
         }
       }
-      delay = POLL_INTERVAL;
-    } catch (SQLException failure) {
+    } catch (SQLException | RuntimeException failure) {
       LOGGER.debug("Listing the prepared transactions failed", failure);
+      isUnreachable = true;
+      currentWaits.forEach(wait -> wait.result().complete(false));
     } finally {
       isPolling.set(false);
       if (!waits.isEmpty() && isPolling.compareAndSet(false, true)) {
-        var unused = Timers.scheduleTask(delay, this::pollDatabase);
+        var unused = Timers.scheduleTask(POLL_INTERVAL, this::pollDatabase);
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers.prepared;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.CommitNotVisibleException;
 import dev.quorate.client.DuplicateTransactionException;
@@ -85,6 +86,25 @@ class ReportedCommitTest extends PreparedEngineTest {
     try (QuorateClient observer = TestCluster.connectClient()) {
       assertThatThrownBy(() -> observer.queryOutcome(transactionId))
           .isInstanceOf(CommitNotVisibleException.class);
+    }
+  }
+
+  @Test
+  void failingDatabaseDoesNotFailOutcomeOfUnrelatedCommit() {
+    assumeTrue(!engine.isMysql(), "Only PostgreSQL's listing is a prepared statement");
+    deliveries.complete(null);
+    waitUntilSettled();
+    instance.preparationListener =
+        sql -> {
+          if (sql.contains("pg_prepared_xacts")) {
+            throw new IllegalStateException("The listing is unavailable");
+          }
+        };
+    try (GlobalTransaction unrelated = instance.beginTransaction()) {
+      unrelated.commit();
+      assertThat(instance.client.queryOutcome(unrelated.getId())).isEqualTo(Outcome.COMMITTED);
+    } finally {
+      instance.preparationListener = sql -> {};
     }
   }
 
