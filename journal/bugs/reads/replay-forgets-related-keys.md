@@ -8,6 +8,8 @@
 
 **Fix.** `SessionHolder.inheritSnapshotKeys` copies the keys of the replayed steps' snapshots.
 
-**Test.** `ReplayedSnapshotTest`.
+On the replica, the report then still failed in one of three rounds. Its last check followed a rollback, and the check in the database used the earlier keys only for an open snapshot. It now always does.
+
+**Test.** `ReplayedSnapshotTest`. Only the tester's script, which is not in the repository, covers the replica.
 
 **Cost.** Such a report is replayed once more, and fails with 40001 if its first result has changed.

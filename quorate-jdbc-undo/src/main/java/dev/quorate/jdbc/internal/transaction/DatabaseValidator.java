@@ -101,6 +101,10 @@ final class DatabaseValidator {
     if (scan.matchesAnyKey(keys)) {
       return ReadStatus.UNDECIDED;
     }
-    return scan.epoch().equals(snapshot.epoch()) ? ReadStatus.VALID : ReadStatus.STALE;
+    // A writer of the snapshot's earlier reads may write keys in a later branch (V11).
+    return scan.epoch().equals(snapshot.epoch())
+            && !scan.matchesAnyKey(snapshot.usedKeys().listCheckedKeys())
+        ? ReadStatus.VALID
+        : ReadStatus.STALE;
   }
 }

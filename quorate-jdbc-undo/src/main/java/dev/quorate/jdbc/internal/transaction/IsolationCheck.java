@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,7 +30,13 @@ final class IsolationCheck {
           "repeatable read", Connection.TRANSACTION_REPEATABLE_READ,
           "serializable", Connection.TRANSACTION_SERIALIZABLE);
 
-  private final Cache<Connection, Boolean> checkedConnections =
+  private static final List<Class<?>> DRIVER_TYPES =
+      loadTypes(
+          "org.postgresql.PGConnection",
+          "com.mysql.cj.jdbc.JdbcConnection",
+          "org.mariadb.jdbc.Connection");
+
+  private final Cache<Object, Boolean> checkedConnections =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   /** Follows the borrow of {@code session} from the pool of {@code participant}. */
@@ -37,7 +44,7 @@ final class IsolationCheck {
     if (session.getDialect().getSingleWriter().isPresent()) {
       return;
     }
-    Connection driverConnection = session.getConnectionForSettings().unwrap(Connection.class);
+    Object driverConnection = findDriverConnection(session.getConnectionForSettings());
     if (checkedConnections.policy().getIfPresentQuietly(driverConnection) != null) {
       return;
     }
@@ -52,5 +59,27 @@ final class IsolationCheck {
       participant.hasSqlSetIsolation().set(true);
     }
     checkedConnections.put(driverConnection, true);
+  }
+
+  /** Some pools unwrap {@code Connection} to a handle that differs for each borrow. */
+  private static Object findDriverConnection(Connection handle) throws SQLException {
+    for (Class<?> type : DRIVER_TYPES) {
+      if (handle.isWrapperFor(type)) {
+        return handle.unwrap(type);
+      }
+    }
+    return handle.unwrap(Connection.class);
+  }
+
+  private static List<Class<?>> loadTypes(String... names) {
+    List<Class<?>> types = new ArrayList<>();
+    for (String name : names) {
+      try {
+        types.add(Class.forName(name, false, IsolationCheck.class.getClassLoader()));
+      } catch (ClassNotFoundException ignored) {
+        // The application does not use that driver.
+      }
+    }
+    return List.copyOf(types);
   }
 }
