@@ -16,3 +16,5 @@ A model reviewed the open issues of restores, failovers and revocations. In each
 | A forced recovery's survivor has missed a revocation | Nothing was revoked | `forcedRecoveryKeepsARevocationThatItsSurvivorHasMissed` |
 
 The last could be avoided if every revocation needed all nodes. That was rejected on paper: the command already stores it on every reachable node, so it would only fail more often, and a recovery from an empty log or a backup would still lose it.
+
+A second model read this table and refuted no row, but found two of them too strong. A missing witness file is undetectable only if a bare majority must serve. And a standby that was once connected could be remembered. Neither change was built.
