@@ -11,3 +11,8 @@
 **Test.** `MigrationRaceTest#queryWithACachedParentReturnsNoUndoneRowOfANewChild`.
 
 **Open.** By the code, the same DDL without the command has that gap, like a table that becomes a partition.
+
+## After an interrupted run
+
+A model read that a run which follows an interrupted one compares the definitions only from its own start, so `quorate migrate -- true` released the fence at once. A run that finds the fence now always keeps it for the 11 s.
+That delays each release after an interruption. The second case of `queryWithACachedParentReturnsNoUndoneRowOfANewChild` shows it.

@@ -124,7 +124,8 @@ public final class OutsideMigration {
   private void runFenced(MigrationGuard guard, BooleanSupplier migration) throws SQLException {
     TableIdentities identities = TableIdentities.readIdentities(fence.database(), dialect);
     // After an interrupted run, any statement can be one of its program.
-    boolean mayStillRun = fence.exists();
+    boolean wasInterrupted = fence.exists();
+    boolean mayStillRun = wasInterrupted;
     Set<String> unrelatedIds = mayStillRun ? Set.of() : runningStatements.listStatements().keySet();
     fence.addFence();
     ScheduledExecutorService heartbeats = Executors.newSingleThreadScheduledExecutor();
@@ -136,7 +137,9 @@ public final class OutsideMigration {
               this::sendHeartbeat, HEARTBEAT_INTERVAL_MS, HEARTBEAT_INTERVAL_MS, MILLISECONDS);
       boolean hasSucceeded = migration.getAsBoolean();
       mayStillRun = true;
-      hasKeptFence = awaitEffects(unrelatedIds, /* includesQueries= */ !hasSucceeded, identities);
+      hasKeptFence =
+          awaitEffects(
+              unrelatedIds, /* includesQueries= */ !hasSucceeded, identities, wasInterrupted);
       mayStillRun = false;
     } catch (CancellationException cancellation) {
       mayStillRun = true;
@@ -169,12 +172,17 @@ public final class OutsideMigration {
    * Waits until global writes are safe again, and returns whether the fence or the lock has lasted.
    */
   private boolean awaitEffects(
-      Set<String> unrelatedIds, boolean includesQueries, TableIdentities formerIdentities)
+      Set<String> unrelatedIds,
+      boolean includesQueries,
+      TableIdentities formerIdentities,
+      boolean wasInterrupted)
       throws SQLException {
     try {
       runningStatements.awaitStatements(unrelatedIds, includesQueries, timeout);
-      if (formerIdentities.hasChangedIn(
-          TableIdentities.readIdentities(fence.database(), dialect))) {
+      // The identities from before an interrupted run are unknown.
+      if (wasInterrupted
+          || formerIdentities.hasChangedIn(
+              TableIdentities.readIdentities(fence.database(), dialect))) {
         NANOSECONDS.sleep(DEFINITION_EXPIRY_NANOS);
       }
       return fence.exists() || lockConnection.isValid(/* timeout= */ 0);

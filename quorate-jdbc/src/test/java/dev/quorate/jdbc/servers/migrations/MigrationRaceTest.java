@@ -23,12 +23,15 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrations beside later branches, other resources, other instances and other migrations. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -269,17 +272,29 @@ final class MigrationRaceTest extends EngineTest {
         });
   }
 
-  @Test
-  void queryWithACachedParentReturnsNoUndoneRowOfANewChild() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queryWithACachedParentReturnsNoUndoneRowOfANewChild(boolean isInterrupted) throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has inheritance");
     String sumSql = "SELECT sum(quantity) FROM stock";
     DataSource reader = wrapped.startInstance().getDataSource();
     try (Connection connection = reader.getConnection()) {
       queryString(connection, sumSql);
     }
-    runMigration(
-        database.createDataSource(""),
-        () -> database.execute("CREATE TABLE archive (PRIMARY KEY (id)) INHERITS (stock)"));
+    DataSource source = database.createDataSource("");
+    ThrowingCallable addChild =
+        () -> database.execute("CREATE TABLE archive (PRIMARY KEY (id)) INHERITS (stock)");
+    if (isInterrupted) {
+      Runnable interrupted =
+          () -> {
+            assertThatCode(addChild).doesNotThrowAnyException();
+            throw new CancellationException();
+          };
+      assertThatThrownBy(
+              () -> OutsideMigration.runMigration(source, TestCluster.TIMEOUT, interrupted))
+          .isInstanceOf(CancellationException.class);
+    }
+    runMigration(source, isInterrupted ? () -> {} : addChild);
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, "INSERT INTO archive VALUES (9, 9, 9)");
 
