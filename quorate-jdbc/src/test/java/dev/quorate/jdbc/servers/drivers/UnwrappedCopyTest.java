@@ -1,10 +1,12 @@
 package dev.quorate.jdbc.servers.drivers;
 
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
@@ -24,9 +26,11 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
@@ -197,6 +201,35 @@ final class UnwrappedCopyTest extends UndecidedWriteTest {
     wrapped.rollBack(writer);
   }
 
+  /** The writer's insert returns only after the import's pause has expired. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void importSucceedsAfterItsPauseExpires() throws Exception {
+    restartInstance(DataSourceOptions.builder().setLockWaitTimeout(Duration.ofMinutes(10)));
+    database.execute("CREATE TABLE line (id INT PRIMARY KEY, stock_id INT REFERENCES stock)");
+    GlobalTransaction writer = wrapped.beginTransaction();
+    try (Connection connection = openConnection()) {
+      CopyIn operation = getManager(connection).copyIn("COPY line FROM STDIN");
+      writeRow(operation, "1\t1\n");
+      wrapped.execute(writer, "INSERT INTO line VALUES (9, 2)");
+      CompletableFuture<Void> writerCompletion =
+          wrapped
+              .runAsync(
+                  writer,
+                  writerConnection -> {
+                    createWait().until(() -> wrapped.readStatus().waiterCount() > 0);
+                    executeSql(writerConnection, "SELECT 1 FROM stock WHERE id = 1 FOR UPDATE");
+                  })
+              .thenRun(writer::rollback);
+
+      Throwable importFailure = catchThrowable(operation::endCopy);
+      writerCompletion.join();
+      wrapped.waitUntilSettled();
+
+      assertThat(importFailure).isNull();
+    }
+  }
+
   @Test
   void importsBelongToTheirTransactions() throws Exception {
     try (Connection connection = openConnection()) {
@@ -242,6 +275,27 @@ final class UnwrappedCopyTest extends UndecidedWriteTest {
       wrapped.rollBack(transaction);
       assertThat(TransactionContext.callLocal(() -> importRows(manager, "4,40,1\n"))).isOne();
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void statementOfDriverConnectionReturnsNoUndoneValue() throws Exception {
+    GlobalTransaction writer = beginWriter(UPDATE_SQL);
+    AtomicReference<String> quantity = new AtomicReference<>();
+    CompletableFuture<Void> reader =
+        startReader(
+            Scope.LOCAL,
+            connection ->
+                quantity.set(
+                    queryString(
+                        connection.unwrap(PgConnection.class),
+                        "SELECT quantity FROM stock WHERE id = 1")));
+    createWait().until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
+
+    wrapped.rollBack(writer);
+    reader.join();
+
+    assertThat(quantity).hasValue("10");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers.migrations;
 
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -270,6 +271,41 @@ final class OtherResourceMigrationTest extends EngineTest {
       assertThatThrownBy(() -> runScript(source, sql)).isInstanceOf(SQLException.class);
     } finally {
       other.rollBack(writer);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void dynamicSqlOnWrappedDataSourceCopiesNoUndoneRow() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has DO blocks");
+    String sql =
+        "DO $$ BEGIN EXECUTE format('%s%%I.%%I', '%s', 'price'); END $$"
+            .formatted(COPY_SQL, otherSchema);
+    GlobalTransaction writer = insertRow("price");
+
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      TransactionContext.runLocal(() -> executeSql(connection, sql));
+    } catch (SQLException ignored) {
+      // A refusal or a lock wait timeout is a correct result.
+    } finally {
+      other.rollBack(writer);
+    }
+
+    assertThat(database.queryRows("SELECT id FROM stock WHERE id = 9")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void copyFromSchemaWithoutResourceNeedsOnlyTableGrant() throws Exception {
+    assumeTrue(engine.isMysqlFamily(), "PostgreSQL lists tables without a privilege on them");
+    try (ScratchDatabase legacy = new ScratchDatabase(engine)) {
+      DataSource source = createAccount();
+      String table = legacy.getName() + ".fee";
+      legacy.execute(
+          "CREATE TABLE fee (id INT PRIMARY KEY)",
+          "GRANT SELECT ON %s TO %s".formatted(table, database.getName()));
+
+      assertThatCode(() -> runScript(source, COPY_SQL + table)).doesNotThrowAnyException();
     }
   }
 
