@@ -38,6 +38,9 @@ final class IndirectTables {
           Pattern.compile("(?U)(\\w[\\w$]*)"),
           Pattern.compile("([\"`'])(?=([^\\n]{1,64}?)\\1)"));
 
+  private static final Pattern CODE_DEFINITION =
+      Pattern.compile("(?i)\\bCREATE\\b[^;(]*\\b(VIEW|FUNCTION)\\b");
+
   private static final Pattern DYNAMIC_SQL =
       Pattern.compile("(?i)\\bEXECUTE\\b(?!\\s+(FUNCTION|PROCEDURE|ON)\\b)|\\bset_config\\b");
 
@@ -145,7 +148,11 @@ final class IndirectTables {
       codeNames.addAll(extractNames(sql));
     }
     analyzeCode(code.toString());
-    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    // The effects omit the tables of a view or a function that a later statement may use.
+    MigrationEffects effects =
+        statements.size() > 1 && CODE_DEFINITION.matcher(code).find()
+            ? MigrationEffects.UNKNOWN
+            : MigrationEffects.findEffects(statements, dialect.getSyntax());
     pendingSources.add(
         new Source(
             code.toString(), defaultSchema, /* isPrivileged= */ false, findTableNames(effects)));
