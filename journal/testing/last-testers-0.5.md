@@ -1,6 +1,6 @@
 # What the last testers of 0.5 found
 
-Six models tested the real system. Three tested e8a7e4c0, the base: the core, the clients and the operator's tools. Three tested the fixes that followed it, which they had not written: the wrapper, recoveries, and Spring with migrations. Two of them then fixed their own finds.
+Seven models tested the real system. Three tested e8a7e4c0, the base: the core, the clients and the operator's tools. Four tested the fixes that followed it, which they had not written: the wrapper, recoveries, Spring with migrations, and the last fixes. Three of them then fixed their own finds.
 The load average was 20 to 48 on 8 processors, so no time bounds were judged. Most causes come from reading the code, and the scripts are not in the repository. Not every find has a control, and not every fix was retested with its script.
 
 ## Finds
@@ -11,10 +11,10 @@ The load average was 20 to 48 on 8 processors, so no time bounds were judged. Mo
 |---|---|---|---|---|
 | Release 0.4 fails too | 8 | 7 | 1 | 0 |
 | The base fails, and 0.4 does not | 9 | 9 | 0 | 0 |
-| The base fails, and 0.4 was not run | 5 | 3 | 1 | 1 |
+| The base fails, and 0.4 was not run | 6 | 3 | 2 | 1 |
 | Regression | 10 | 7 | 1 | 2 |
 | Manual | 3 | 3 | 0 | 0 |
-| All | 35 | 29 | 3 | 3 |
+| All | 36 | 29 | 4 | 3 |
 
 | Find | What happened | Origin | State |
 |---|---|---|---|
@@ -37,7 +37,7 @@ The load average was 20 to 48 on 8 processors, so no time bounds were judged. Mo
 | operator/03 | After `quorate migrate` added an inheritance child, a query returned an undone write | 0.4 | [Fixed](../bugs/migrations/query-misses-new-child.md) for that command |
 | operator/04 | After a restore of all nodes, the switch to version 5 could not end before the services started | Manual | Fixed in the upgrade guide |
 | operator/05 | The runbook resumed the traffic before the orphans were resolved, so their rollback was refused | Manual | Fixed in the runbook |
-| operator/06 | A run after an interrupted `quorate migrate` skipped the wait for cached definitions (by reading) | Base | [Fixed](../bugs/migrations/query-uses-former-key.md) |
+| operator/06 | A run after an interrupted `quorate migrate` skipped the wait for cached definitions (by reading) | Base | [Fixed](../bugs/migrations/query-misses-new-child.md) |
 | jdbc/01 | A `CopyManager` import deadlocked with checkouts for 10 s | Regression | [Partly fixed](../bugs/jdbc/copy-manager-bypasses-locks.md): a long import still fails, after 1 s |
 | jdbc/02 | Prepared mode: a bulk upsert after a read was 20 times slower | Regression | [Fixed](../bugs/jdbc/prepared-upsert-loses-update.md) |
 | jdbc/03 | An unreachable prepared database failed the outcome queries of unrelated transactions | Regression | [Fixed](../bugs/jdbc/prepared-outcome-precedes-visibility.md) |
@@ -53,6 +53,7 @@ The load average was 20 to 48 on 8 processors, so no time bounds were judged. Mo
 | migrations/06 | Replacing a function was refused if another service's trigger had one of the same name | Base | [Fixed](../bugs/migrations/equal-name-refuses-migration.md) |
 | migrations/07 | Replacing a function is refused if another service's function calls one of the same name | Base | [Open](../bugs/migrations/equal-name-refuses-migration.md) |
 | migrations/08 | The wrapper ran a `DO` block that read another resource's table (found by a fix's new test) | Base | [Fixed](../bugs/migrations/copy-from-other-resource.md) |
+| last/01 | A migration kept an undone value of another resource through a view that the same call created | Base | [Partly fixed](../bugs/migrations/copy-through-view-of-same-call.md): only for a target with a foreign key |
 
 ## What held
 
@@ -68,7 +69,7 @@ The figures are those that the testers reported.
 
 ## Not settled
 
-- The checker reported 13 violations after three forced recoveries. The tester attributed them to three `EXPIRED` orphans that its script had discarded, which is operator/05. The corrected runbook was not run.
+- The checker reported 13 violations after three forced recoveries. The tester attributed them to three `EXPIRED` orphans that its script had discarded, probably as a result of operator/05. The corrected runbook was not run.
 - Transactions that locked in ascending order still had 39 deadlock victims in 6,309, which is a [known issue](../bugs/coordinator/ordered-locks-deadlock.md).
 - `recoveredGroupServesWhileAnotherStaysDown` required a timeout that [a fix removed](../bugs/operations/silent-new-owner-shares-locks.md), and was replaced. A second model accepted that.
 
