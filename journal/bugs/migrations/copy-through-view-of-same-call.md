@@ -4,10 +4,9 @@
 
 **Cause.** The guard resolves all names before the call, when the view does not exist, and `MigrationEffects` has no relations for `CREATE VIEW`. If a foreign key makes the call concern any table, `IndirectTables` searches its text. The fix for equal names had limited that search to the relations of `MigrationEffects`.
 
-**Fix.** In a call with several statements that creates a view or a function, each name counts as a table again.
+**Fix.** In one call, a statement that uses rows after the creation of a view or a function may concern any table. `IndirectTables` then searches the whole text, including a function's body in a string literal.
+A first fix only widened that search, which does not run unless the call concerns any table. So it helped only targets with a foreign key.
 
-**Cost.** In such a call, a column with the name of another resource's table can delay or refuse the migration.
+**Cost.** Such a call waits for all writers of its own resource, and a column with the name of another resource's table can delay or refuse it. No other model has tested the second fix.
 
-**Test.** `ScriptViewMigrationTest#copyIntoTableWithForeignKeyWaitsForWriter`.
-
-**Open.** Without a foreign key, `IndirectTables` does not run, so this fix has no effect. `#copyIntoPlainTableWaitsForWriter` is expected to fail. A function's body in a string literal is not searched either. Giving such calls the kind `UNKNOWN` would make them wait for every writer, and was not tried.
+**Test.** `ScriptViewMigrationTest`. The three cases of `copyIntoPlainTableWaitsForWriter` failed before the second fix was complete.

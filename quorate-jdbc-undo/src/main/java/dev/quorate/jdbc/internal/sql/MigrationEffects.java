@@ -50,6 +50,9 @@ public record MigrationEffects(
   private static final Pattern VERSION_COMMENT =
       Pattern.compile("(?s)\\s*/\\*M?!\\d*\\s(.*)\\*/[\\s;]*");
 
+  private static final Pattern CODE_DEFINITION =
+      Pattern.compile("(?i)\\bCREATE\\b[^;(]*\\b(VIEW|FUNCTION)\\b");
+
   /** The objects on which no undo depends, and whose removal fails if a table depends on them. */
   private static final String[] INDEPENDENT_OBJECTS =
       "VIEW SEQUENCE EVENT ROLE USER GROUP PRIVILEGES STATISTICS TABLESPACE SERVER PREPARE"
@@ -143,6 +146,25 @@ public record MigrationEffects(
     return !additions.isEmpty() || !routines.isEmpty();
   }
 
+  /** Returns whether {@code sql} may create a view or a function. */
+  public static boolean definesCode(String sql) {
+    return CODE_DEFINITION.matcher(sql).find();
+  }
+
+  /** Returns whether {@code sql}, which has these effects, may read or write rows. */
+  private boolean mayUseRows(String sql, SqlSyntax syntax) {
+    try {
+      return switch (kind) {
+        case QUERY -> !relations.isEmpty() || !calls.isEmpty();
+        case DEFINITION -> !calls.isEmpty() || QueryStructure.createsTableFromQuery(sql, syntax);
+        case DATA, UNKNOWN -> true;
+        case NONE, CONCURRENT -> false;
+      };
+    } catch (SQLException unsupported) {
+      return true;
+    }
+  }
+
   /** Returns the joint effects of {@code statements}, which run in one call. */
   public static MigrationEffects findEffects(List<String> statements, SqlSyntax syntax) {
     Kind kind = Kind.NONE;
@@ -151,8 +173,14 @@ public record MigrationEffects(
     List<Addition> additions = new ArrayList<>();
     List<Identifier> routines = new ArrayList<>();
     Set<UndoHazard> hazards = EnumSet.noneOf(UndoHazard.class);
+    boolean hasDefinedCode = false;
     for (String sql : statements) {
       MigrationEffects effects = findEffects(sql, syntax);
+      // The catalog does not show yet what a view or a function of an earlier statement reads.
+      if (hasDefinedCode && effects.mayUseRows(sql, syntax)) {
+        effects = effects.addUnknownChange();
+      }
+      hasDefinedCode = hasDefinedCode || definesCode(sql);
       hazards.add(effects.hazard);
       kind = Collections.max(List.of(kind, effects.kind));
       names.addAll(effects.relations);

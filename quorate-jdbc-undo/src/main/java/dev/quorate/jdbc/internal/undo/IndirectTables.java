@@ -38,9 +38,6 @@ final class IndirectTables {
           Pattern.compile("(?U)(\\w[\\w$]*)"),
           Pattern.compile("([\"`'])(?=([^\\n]{1,64}?)\\1)"));
 
-  private static final Pattern CODE_DEFINITION =
-      Pattern.compile("(?i)\\bCREATE\\b[^;(]*\\b(VIEW|FUNCTION)\\b");
-
   private static final Pattern DYNAMIC_SQL =
       Pattern.compile("(?i)\\bEXECUTE\\b(?!\\s+(FUNCTION|PROCEDURE|ON)\\b)|\\bset_config\\b");
 
@@ -142,17 +139,15 @@ final class IndirectTables {
         isPostgresql ? null : Queries.queryString(connection, "SELECT coalesce(DATABASE(), '')");
     StringBuilder code = new StringBuilder();
     for (String sql : statements) {
-      boolean isCode = CODE_VERBS.contains(MigrationEffects.findVerb(sql, dialect.getSyntax()));
+      boolean isCode =
+          CODE_VERBS.contains(MigrationEffects.findVerb(sql, dialect.getSyntax()))
+              || (statements.size() > 1 && MigrationEffects.definesCode(sql));
       code.append(isCode ? sql : Scripts.maskCommentsAndStrings(sql, dialect.getSyntax()));
       code.append(";\n");
       codeNames.addAll(extractNames(sql));
     }
     analyzeCode(code.toString());
-    // The effects omit the tables of a view or a function that a later statement may use.
-    MigrationEffects effects =
-        statements.size() > 1 && CODE_DEFINITION.matcher(code).find()
-            ? MigrationEffects.UNKNOWN
-            : MigrationEffects.findEffects(statements, dialect.getSyntax());
+    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
     pendingSources.add(
         new Source(
             code.toString(), defaultSchema, /* isPrivileged= */ false, findTableNames(effects)));

@@ -8,10 +8,8 @@ import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.Connection;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call creates an object that reads another resource's table, and then copies from it. */
 final class ScriptViewMigrationTest {
@@ -28,10 +26,15 @@ final class ScriptViewMigrationTest {
     assertCopyWaits("parent_id INT REFERENCES stock", sqlFormat);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void copyIntoPlainTableWaitsForWriter() throws Exception {
-    assertCopyWaits("parent_id INT", VIEW_SQL_FORMAT);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        VIEW_SQL_FORMAT,
+        "CREATE VIEW offer AS SELECT id FROM %s.price; CREATE TABLE snapshot AS SELECT id FROM offer",
+        "CREATE FUNCTION count_prices() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM %s.price'; INSERT INTO stock VALUES (count_prices())"
+      })
+  void copyIntoPlainTableWaitsForWriter(String sqlFormat) throws Exception {
+    assertCopyWaits("parent_id INT", sqlFormat);
   }
 
   private static void assertCopyWaits(String columnSql, String sqlFormat) throws Exception {
