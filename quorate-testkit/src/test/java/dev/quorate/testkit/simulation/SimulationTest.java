@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** The quick set of seeds. Reproduce a failure with {@code quorate simulate --seed N --trace}. */
@@ -58,6 +59,12 @@ class SimulationTest {
   @Test
   void instanceFindsARepairedResource() {
     assertThat(Simulation.runCombinedSeed(49_018_589, null).failure()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rollbackDuringAMoveIsUndoneAfterTheRecoveryOfItsTarget() {
+    assertThat(Simulation.runCombinedSeed(61_014_781, null).failure()).isEmpty();
   }
 
   @ParameterizedTest
