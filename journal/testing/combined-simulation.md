@@ -27,6 +27,30 @@ At 3e7113e6, all 20,000 default seeds from 49100001 passed. Of the 20,000 combin
 | 49005338 | The backup interrupts a move. After the restore and the recovery, the new owner refuses the database as "ahead of the group's log", and `resources move` never finishes. |
 | 49018589 | After the repair and a further move, one instance keeps asking a former owner, and finds no leader for that group. |
 
+## Seed 61014781: a permitted loss that the model misses
+
+At 25a6d331, 19,999 of the combined seeds 61000000 to 61019999 passed. Seed 61014781 fails with `NoUndoRecordRemains` for transaction 1843200008006699. A model diagnosed it from the trace. The undo is lost, but the forced recovery permits that, and the defect is in the simulator.
+
+| Time (ms) | Event |
+|---|---|
+| 14,217 and 17,756 | The transaction, whose home is group 0, commits two branches locally. Group 0 owns their resource |
+| 15,822 | Node 2, the later survivor, stops. It has index 329 of group 1 |
+| 18,015.1 | Group 0 commits the freeze of a move to group 1 (index 1179) |
+| 18,017.4 | Group 1 commits the installation (index 333), which contains the branches |
+| 18,017.8 | Group 0 appends indexes 1181 and 1182. By its size and time, the latter is the drop of its copy |
+| 18,019.5 | Node 1, the leader of both groups, stops on a full disk |
+| 18,525 | Group 1 is recovered from node 2, and loses index 333 |
+| 19,433 | Group 0 has a leader again and commits the drop. The transaction rolls back, and no group has its branches |
+| 19,743 and 46,899 | `RepeatMove` installs the resource without state, and a rebind makes it usable |
+
+**Cause.** `LostTransactions.mayLackEntry` exempts a branch if a recovered group owned its resource in the lost entries. `LogLoss` samples that ownership from each leader every 5 ms, and assumes that no ownership lies between two samples. Group 1's leader owned the resource for 2.2 ms, between the samples at 18,015 and 18,020 ms, and the group had no leader from then until the recovery.
+
+**The product follows its guarantees.** They exclude the entries that the survivor lacks, and index 333 was the only copy of the branches after the drop. The first guess, a regression from f823a859, 67004f65 or 974fb0b3, was wrong: the source dropped its copy after the acknowledgement before those commits too. The seed passes at e8a7e4c0, but that shows nothing, because its run differs from 639 ms on. To survive this loss, a source would have to keep its copy after the acknowledgement, and that copy is outdated once the target serves.
+
+**Repair.** The home group still answers `ROLLED_BACK` at 49,260 ms, and no group has a participation. By the code of `UndoRecordCommands`, `recover undo-records` then lists the records, and `recover resolve ... rollback` undoes them. This was not run for this case. The rows have no locks, so if traffic has changed one since, `rollback` reports it and changes nothing.
+
+**Fix of the model, not yet applied.** `LogLoss` must also sample a group at each `Observation.EntriesCommitted`, through `History.setListener`. With that change the seed's trace is identical up to the audit at 49,279 ms, and the seed passes all three rounds. Seeds 49005338, 49018589 and 61000000 to 61000024 pass too. The change only adds exemptions, so it needs an independent review. Until then, `SimulationTest#rollbackDuringAMoveIsUndoneAfterTheRecoveryOfItsTarget` is an expected failure that shows this defect of the model.
+
 ## Removed fixes
 
 These runs preceded the last changes of the repair, so the seeds may differ now.
