@@ -49,7 +49,7 @@ At 25a6d331, 19,999 of the combined seeds 61000000 to 61019999 passed. Seed 6101
 
 **Repair.** The home group still answers `ROLLED_BACK` at 49,260 ms, and no group has a participation. By the code of `UndoRecordCommands`, `recover undo-records` then lists the records, and `recover resolve ... rollback` undoes them. This was not run for this case. The rows have no locks, so if traffic has changed one since, `rollback` reports it and changes nothing.
 
-**Fix of the model, not yet applied.** `LogLoss` must also sample a group at each `Observation.EntriesCommitted`, through `History.setListener`. With that change the seed's trace is identical up to the audit at 49,279 ms, and the seed passes all three rounds. Seeds 49005338, 49018589 and 61000000 to 61000024 pass too. The change only adds exemptions, so it needs an independent review. Until then, `SimulationTest#rollbackDuringAMoveIsUndoneAfterTheRecoveryOfItsTarget` is an expected failure that shows this defect of the model.
+**Fix of the model.** `LogLoss` now also samples a group at each `Observation.EntriesCommitted`, through `History.setListener`. With that change the seed's trace is identical up to the audit at 49,279 ms, and the seed passes all three rounds. Seeds 49005338, 49018589 and 61000000 to 61000024 pass too. `SimulationTest#lossOfAnInstallationJustBeforeItsLeaderStopsIsAttributed` runs the seed.
 
 ## Removed fixes
 

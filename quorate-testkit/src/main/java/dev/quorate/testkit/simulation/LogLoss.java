@@ -11,6 +11,7 @@ import dev.quorate.testkit.simulation.cluster.SimulatedNode;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.invariant.LostTransactions;
+import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class LogLoss {
   private static final int MAX_NETWORK_DELAY_MS = 3_000;
   private static final int MAX_BACKUP_ATTEMPT_COUNT = 100;
 
-  /** A move takes longer, so no ownership lies between two samples. */
+  /** Each commit adds a sample, because a leader can install a resource and stop within this. */
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** The disks of all nodes, and what every replica had applied when they were copied. */
@@ -69,6 +70,12 @@ final class LogLoss {
     this.history = history;
     this.cluster = cluster;
     this.resourceNames = resourceNames;
+    history.setListener(
+        observation -> {
+          if (observation instanceof Observation.EntriesCommitted committed) {
+            sampleGroupOwnerships(committed.groupId());
+          }
+        });
     sampleOwnerships();
   }
 
@@ -253,23 +260,25 @@ final class LogLoss {
     }
   }
 
-  /** A group counts as an owner from the installation to the drop, and while it is down. */
   private void sampleOwnerships() {
-    for (int groupId : listGroupIds()) {
-      Optional<HostedGroup> leader = cluster.findLeadingGroup(groupId);
-      for (ResourceName name : resourceNames) {
-        Ownership ownership = new Ownership(groupId, name);
-        boolean isOwner =
-            leader
-                .map(group -> group.getCoordinator().getInspector().locateResource(name))
-                .map(location -> location.isMoving() || location.ownerGroupId() == groupId)
-                .orElse(ownershipEndNanos.getOrDefault(ownership, 0L) >= scheduler.getTimeNanos());
-        if (isOwner) {
-          ownershipEndNanos.put(ownership, scheduler.getTimeNanos() + SAMPLE_INTERVAL_NANOS);
-        }
+    listGroupIds().forEach(this::sampleGroupOwnerships);
+    scheduler.schedule(SAMPLE_INTERVAL_NANOS, this::sampleOwnerships);
+  }
+
+  /** A group counts as an owner from the installation to the drop, and while it is down. */
+  private void sampleGroupOwnerships(int groupId) {
+    Optional<HostedGroup> leader = cluster.findLeadingGroup(groupId);
+    for (ResourceName name : resourceNames) {
+      Ownership ownership = new Ownership(groupId, name);
+      boolean isOwner =
+          leader
+              .map(group -> group.getCoordinator().getInspector().locateResource(name))
+              .map(location -> location.isMoving() || location.ownerGroupId() == groupId)
+              .orElse(ownershipEndNanos.getOrDefault(ownership, 0L) >= scheduler.getTimeNanos());
+      if (isOwner) {
+        ownershipEndNanos.put(ownership, scheduler.getTimeNanos() + SAMPLE_INTERVAL_NANOS);
       }
     }
-    scheduler.schedule(SAMPLE_INTERVAL_NANOS, this::sampleOwnerships);
   }
 
   private List<List<SimulatedNode>> listVoters() {

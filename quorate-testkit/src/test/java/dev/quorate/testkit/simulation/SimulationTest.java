@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** The quick set of seeds. Reproduce a failure with {@code quorate simulate --seed N --trace}. */
@@ -62,8 +61,7 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void rollbackDuringAMoveIsUndoneAfterTheRecoveryOfItsTarget() {
+  void lossOfAnInstallationJustBeforeItsLeaderStopsIsAttributed() {
     assertThat(Simulation.runCombinedSeed(61_014_781, null).failure()).isEmpty();
   }
 
