@@ -11,10 +11,10 @@ The load average was 20 to 48 on 8 processors, so no time bounds were judged. Mo
 |---|---|---|---|---|
 | Release 0.4 fails too | 8 | 7 | 1 | 0 |
 | The base fails, and 0.4 does not | 9 | 9 | 0 | 0 |
-| The base fails, and 0.4 was not run | 6 | 3 | 2 | 1 |
+| The base fails, and 0.4 was not run | 6 | 4 | 1 | 1 |
 | Regression | 10 | 7 | 1 | 2 |
 | Manual | 3 | 3 | 0 | 0 |
-| All | 36 | 29 | 4 | 3 |
+| All | 36 | 30 | 3 | 3 |
 
 | Find | What happened | Origin | State |
 |---|---|---|---|
@@ -53,7 +53,7 @@ The load average was 20 to 48 on 8 processors, so no time bounds were judged. Mo
 | migrations/06 | Replacing a function was refused if another service's trigger had one of the same name | Base | [Fixed](../bugs/migrations/equal-name-refuses-migration.md) |
 | migrations/07 | Replacing a function is refused if another service's function calls one of the same name | Base | [Open](../bugs/migrations/equal-name-refuses-migration.md) |
 | migrations/08 | The wrapper ran a `DO` block that read another resource's table (found by a fix's new test) | Base | [Fixed](../bugs/migrations/copy-from-other-resource.md) |
-| last/01 | A migration kept an undone value of another resource through a view that the same call created | Base | [Partly fixed](../bugs/migrations/copy-through-view-of-same-call.md): only for a target with a foreign key |
+| last/01 | A migration kept an undone value of another resource through a view that the same call created | Base | [Fixed](../bugs/migrations/copy-through-view-of-same-call.md) |
 
 ## What held
 
