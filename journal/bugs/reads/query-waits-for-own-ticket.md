@@ -25,6 +25,8 @@ By reading, it also released every ticket in the last third of its timeout, with
 
 **Test.** `QueueTicketTest`. It does not cover the last two forms, or a ticket that is kept in the last third of its timeout.
 
+**A wrong test.** The test of a real deadlock accepted either victim, but expected the word "deadlock" where the error has `DEADLOCK_VICTIM`. The two transactions' ages differed by less than the detector's resolution of 1 s, so a hash of their ids selected the victim, and the wrong branch first ran in CI. The product was right. Two tests now make each transaction the younger one by 2 s, and each took its own branch in four of four runs.
+
 **Cost.** A query of a ticket's key needs one or two more checks. In a real deadlock with a ticket that is kept, the victim can be the global writer.
 A transaction still loses its turn after 1 s if it has only written, or if its thread has suspended a global transaction.
 

@@ -27,6 +27,9 @@ final class QueueTicketTest extends UndecidedWriteTest {
   private static final String QUERY = "SELECT quantity FROM stock WHERE id = ";
   private static final String INCREMENT = "UPDATE stock SET quantity = quantity + 1 WHERE id = ";
 
+  /** Deadlock detection selects its victim by a hash if the ages differ by less than 1 s. */
+  private static final long AGE_DIFFERENCE_MS = 2_000;
+
   @BeforeEach
   void createTable() throws SQLException {
     createStock();
@@ -121,23 +124,25 @@ final class QueueTicketTest extends UndecidedWriteTest {
   }
 
   @Test
-  void deadlockWithTheTicketOfALockingReadHasOneVictim() throws SQLException {
+  void deadlockOfATicketWithAnOlderWriterHasOneVictim() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL);
     GlobalTransaction writer = beginWriter(INCREMENT + 2);
-    CompletableFuture<Void> holder = startLockingReader();
+    Thread.sleep(AGE_DIFFERENCE_MS);
 
-    Throwable writerFailure = catchThrowable(() -> wrapped.execute(writer, INCREMENT + 1));
+    assertDeadlockHasOneVictim(writer, startLockingReader());
+  }
 
-    if (writerFailure == null) {
-      writer.commit();
-      assertThat(catchSqlFailure(holder::join).getMessage()).contains("another result");
-      assertThat(readQuantities()).containsExactly("12", "21", "30");
-    } else {
-      assertThat(writerFailure).hasMessageContaining("deadlock");
-      writer.rollback();
-      holder.join();
-      assertThat(readQuantities()).containsExactly("12", "20", "30");
-    }
+  @Test
+  void deadlockOfATicketWithAYoungerWriterHasOneVictim() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL);
+    CompletableFuture<Void> queryStart = new CompletableFuture<>();
+    CompletableFuture<Void> holder = startLockingReader(queryStart);
+    Thread.sleep(AGE_DIFFERENCE_MS);
+    GlobalTransaction writer = beginWriter(INCREMENT + 2);
+    queryStart.complete(null);
+    waitUntilQueryWaits(holder);
+
+    assertDeadlockHasOneVictim(writer, holder);
   }
 
   @Test
@@ -162,8 +167,36 @@ final class QueueTicketTest extends UndecidedWriteTest {
     assertThat(readQuantities()).containsExactly("12", "21", "30");
   }
 
+  /** Either victim is correct. The detector selects the younger one unless its probe is delayed. */
+  private void assertDeadlockHasOneVictim(GlobalTransaction writer, CompletableFuture<Void> holder)
+      throws SQLException {
+    Throwable writerFailure = catchThrowable(() -> wrapped.execute(writer, INCREMENT + 1));
+
+    if (writerFailure == null) {
+      writer.commit();
+      assertThat(catchSqlFailure(holder::join).getMessage()).contains("another result");
+      assertThat(readQuantities()).containsExactly("12", "21", "30");
+    } else {
+      assertThat(writerFailure)
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"))
+          .hasMessageContaining("DEADLOCK_VICTIM");
+      writer.rollback();
+      holder.join();
+      assertThat(readQuantities()).containsExactly("12", "20", "30");
+    }
+  }
+
   /** Returns once a local transaction has waited to lock row 1, and its query waits for row 2. */
   private CompletableFuture<Void> startLockingReader() throws SQLException {
+    CompletableFuture<Void> holder = startLockingReader(CompletableFuture.completedFuture(null));
+    waitUntilQueryWaits(holder);
+    return holder;
+  }
+
+  /** Returns once it has locked row 1. Its query of row 2 runs after {@code queryStart}. */
+  private CompletableFuture<Void> startLockingReader(CompletableFuture<Void> queryStart)
+      throws SQLException {
     GlobalTransaction writer = beginWriter(INCREMENT + 1);
     CompletableFuture<Void> ticketGrant = new CompletableFuture<>();
     CompletableFuture<Void> holder =
@@ -173,16 +206,17 @@ final class QueueTicketTest extends UndecidedWriteTest {
                 connection -> {
                   assertThat(queryString(connection, QUERY + "1 FOR UPDATE")).isEqualTo("11");
                   ticketGrant.complete(null);
+                  queryStart.join();
                   assertThat(queryString(connection, QUERY + 2)).isNotNull();
                   executeUpdate(connection, INCREMENT + 1);
                 }));
     writer.commit();
-    createWait()
-        .until(
-            () ->
-                holder.isDone()
-                    || (ticketGrant.isDone() && wrapped.readStatus().waiterCount() > 0));
+    createWait().until(() -> holder.isDone() || ticketGrant.isDone());
     return holder;
+  }
+
+  private void waitUntilQueryWaits(CompletableFuture<Void> holder) {
+    createWait().until(() -> holder.isDone() || wrapped.readStatus().waiterCount() > 0);
   }
 
   /** Like {@link #startTicketHolder}, and returns once {@code query} waits at the coordinator. */
