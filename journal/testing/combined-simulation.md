@@ -51,6 +51,31 @@ At 25a6d331, 19,999 of the combined seeds 61000000 to 61019999 passed. Seed 6101
 
 **Fix of the model.** `LogLoss` now also samples a group at each `Observation.EntriesCommitted`, through `History.setListener`. With that change the seed's trace is identical up to the audit at 49,279 ms, and the seed passes all three rounds. Seeds 49005338, 49018589 and 61000000 to 61000024 pass too. `SimulationTest#lossOfAnInstallationJustBeforeItsLeaderStopsIsAttributed` runs the seed.
 
+## Seed 62006604: the same loss during a leadership transfer
+
+With that correction, 19,999 of the combined seeds 62000000 to 62019999 passed. Seed 62006604 failed with `NoUndoRecordRemains` for the transactions 13971598885199643 and 13971598885199644. A model diagnosed it from the trace. The defect is in the simulator again.
+
+| Time (ms) | Event |
+|---|---|
+| 21,959 | Node 2, the later survivor, stops |
+| 22,313 to 22,588 | Both transactions, whose home is group 3, commit branches in database-0. Group 1 owns that resource |
+| 22,650.7 | Group 1 commits the freeze of a move to group 0 |
+| 22,652.1 | Node 1, the leader of group 0, starts a graceful restart |
+| 22,665.7 | In one turn, node 1 commits the installation (index 590), acknowledges it, sends `TimeoutNow` and stops leading. Node 3 gets no vote, so group 0 has no leader until the recovery |
+| 22,720 | The command sees that group 1 has dropped its copy |
+| 24,393 and 25,191 | Both transactions are reported as rolled back |
+| 26,321 | Group 0 is recovered from node 2, and loses index 590, the only copy of the branches |
+| 28,686 | `RepeatMove` installs the resource without state |
+
+**Cause.** `EntriesCommitted` is recorded at the end of a turn, when node 1 no longer led. `LogLoss` read only current leaders, so no sample showed group 0 as the owner.
+
+**The product follows its guarantees.** Nodes 1 and 3, a majority, had the installation before its acknowledgement, and the forced recovery discarded both logs. The runbook would have chosen one of those nodes if it had survived.
+
+**Fix of the model.** `LogLoss.sampleFormerLeader` reads the applied state of a sampled leader once more, at the first sample at which it no longer leads. The rule for an exemption is unchanged.
+The model now also exempts an unfinished transaction with a branch in a resource whose installation a leader applied in its last turn, if that group is then recovered by force from a state that precedes it. An installation that no leader has applied exempts nothing, since its source still has the copy.
+
+The seed's trace is identical up to the audit at 58,716 ms, and it then passes all three rounds. `SimulationTest#lossOfAnInstallationDuringALeadershipTransferIsAttributed` runs it.
+
 ## Removed fixes
 
 These runs preceded the last changes of the repair, so the seeds may differ now.

@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation;
 
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupInspector.Outcome;
+import dev.quorate.coordinator.state.ResourceLocations;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.core.HostedGroup;
@@ -60,6 +61,7 @@ final class LogLoss {
   private final SimulatedCluster cluster;
   private final List<ResourceName> resourceNames;
   private final Map<Ownership, Long> ownershipEndNanos = new HashMap<>();
+  private final Map<Integer, HostedGroup> sampledLeadersByGroupId = new HashMap<>();
 
   LogLoss(
       Scheduler scheduler,
@@ -268,6 +270,11 @@ final class LogLoss {
   /** A group counts as an owner from the installation to the drop, and while it is down. */
   private void sampleGroupOwnerships(int groupId) {
     Optional<HostedGroup> leader = cluster.findLeadingGroup(groupId);
+    if (sampledLeadersByGroupId.remove(groupId) instanceof HostedGroup previous
+        && !leader.equals(Optional.of(previous))) {
+      sampleFormerLeader(previous);
+    }
+    leader.ifPresent(group -> sampledLeadersByGroupId.put(groupId, group));
     for (ResourceName name : resourceNames) {
       Ownership ownership = new Ownership(groupId, name);
       boolean isOwner =
@@ -277,6 +284,18 @@ final class LogLoss {
               .orElse(ownershipEndNanos.getOrDefault(ownership, 0L) >= scheduler.getTimeNanos());
       if (isOwner) {
         ownershipEndNanos.put(ownership, scheduler.getTimeNanos() + SAMPLE_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  /** A leader can apply an installation, acknowledge it and step down in one event loop turn. */
+  private void sampleFormerLeader(HostedGroup group) {
+    ResourceLocations locations = group.getCoordinator().getState().getLocations();
+    for (ResourceName name : resourceNames) {
+      if (locations.getEpoch(name.computeId()) > 0 && !locations.hasLeft(name.computeId())) {
+        ownershipEndNanos.put(
+            new Ownership(group.getGroupId(), name),
+            scheduler.getTimeNanos() + SAMPLE_INTERVAL_NANOS);
       }
     }
   }

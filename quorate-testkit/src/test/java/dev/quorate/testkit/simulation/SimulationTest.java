@@ -65,6 +65,11 @@ class SimulationTest {
     assertThat(Simulation.runCombinedSeed(61_014_781, null).failure()).isEmpty();
   }
 
+  @Test
+  void lossOfAnInstallationDuringALeadershipTransferIsAttributed() {
+    assertThat(Simulation.runCombinedSeed(62_006_604, null).failure()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void seedReproducesItsRun(long seed) {
