@@ -47,7 +47,7 @@ At 25a6d331, 19,999 of the combined seeds 61000000 to 61019999 passed. Seed 6101
 
 **The product follows its guarantees.** They exclude the entries that the survivor lacks, and index 333 was the only copy of the branches after the drop. The first guess, a regression from f823a859, 67004f65 or 974fb0b3, was wrong: the source dropped its copy after the acknowledgement before those commits too. The seed passes at e8a7e4c0, but that shows nothing, because its run differs from 639 ms on. To survive this loss, a source would have to keep its copy after the acknowledgement, and that copy is outdated once the target serves.
 
-**Repair.** The home group still answers `ROLLED_BACK` at 49,260 ms, and no group has a participation. By the code of `UndoRecordCommands`, `recover undo-records` then lists the records, and `recover resolve ... rollback` undoes them. This was not run for this case. The rows have no locks, so if traffic has changed one since, `rollback` reports it and changes nothing.
+**Repair.** The home group still answers `ROLLED_BACK` at 49,260 ms, and no group has a participation. `recover undo-records` then lists the records, and `recover resolve ... rollback` undoes them. `LostMoveTest#runbookAppliesAnUndoThatTheTargetOfAMoveHasLost` runs those steps on three nodes, for a branch that the target has granted after the move, and so without a rebind. The rows have no locks, so if traffic has changed one since, `rollback` reports it and changes nothing.
 
 **Fix of the model.** `LogLoss` now also samples a group at each `Observation.EntriesCommitted`, through `History.setListener`. With that change the seed's trace is identical up to the audit at 49,279 ms, and the seed passes all three rounds. Seeds 49005338, 49018589 and 61000000 to 61000024 pass too. `SimulationTest#lossOfAnInstallationJustBeforeItsLeaderStopsIsAttributed` runs the seed.
 
@@ -78,12 +78,14 @@ The seed's trace is identical up to the audit at 58,716 ms, and it then passes a
 
 ## Removed fixes
 
-These runs preceded the last changes of the repair, so the seeds may differ now.
+Each row ran the combined seeds 1 to 40 at db110322, which has both corrections of the model. With the fixes, all 40 pass.
 
-| Bug | Removed | First failures |
+| Bug | Removed | Failures |
 |---|---|---|
-| cluster/01 | The term in `ClientCore.claimDatabaseAsync`, the refusal in `DatabaseBinder.checkOwnership`, and the `LocationInquiry` | Seed 23: two transactions write one row. Seeds 14 and 28: a locked row is found unlocked |
-| cluster/05 | `LostMoveRepair.repairMoves` returns the first owner, and `ResourceMover` moves a copy without a claim | Seeds 1 and 18: two owners after the command. Seed 12: a valid read has seen a write that rolled back |
+| cluster/01 | The term in `ClientCore.claimDatabaseAsync`, the refusal in `DatabaseBinder.checkOwnership`, and the `LocationInquiry` of `DatabaseBinder` | 2 of 40. Seed 28: a lock check passes a row with a pending credit (`LocksExclude`). Seed 23: the owner refuses the database as ahead of its log |
+| cluster/05 | `LostMoveRepair.repairMoves` returns the first owner, and `ResourceMover` moves a copy without a claim | 24 of 40, all with `OneMoveRepairsAResource`. Seeds 2 and 36: two owners after the command. In the others, the resource stays unusable |
+
+Before the last changes of the repair, the first failures were seeds 14, 23 and 28 for cluster/01, and seeds 1, 12 and 18 for cluster/05.
 
 ## Mistakes of the harness
 

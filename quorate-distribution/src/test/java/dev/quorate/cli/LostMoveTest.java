@@ -9,7 +9,9 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.OfflineRecovery;
@@ -17,7 +19,9 @@ import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupAdmin;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
+import dev.quorate.server.admin.TransactionAdmin;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -145,6 +149,68 @@ class LostMoveTest {
       }
       waitForInitialQuantity();
     }
+  }
+
+  /** The source has dropped its copy, so the target's log has the only record of the undo. */
+  @Test
+  void runbookAppliesAnUndoThatTheTargetOfAMoveHasLost() throws Exception {
+    String transactionId;
+    stopThirdNode();
+    try (Instance instance = startInstance(TIMEOUT)) {
+      rollBackUpdate(instance);
+      moveResource(GROUP_IDS.get(1));
+      rollBackUpdate(instance);
+      transactionId = createPendingUndo(instance, /* homeGroupId= */ GROUP_IDS.get(2));
+    }
+    recoverGroups(GROUP_IDS.subList(1, 2));
+
+    moveResource(GROUP_IDS.get(1));
+    startInstance(TIMEOUT).close();
+    assertThat(runRecoverCommand("undo-records")).contains(transactionId, "ROLLED_BACK");
+    runRecoverCommand("resolve", transactionId, "rollback");
+
+    waitForInitialQuantity();
+    assertThat(runRecoverCommand("undo-records")).doesNotContain(transactionId);
+    try (Instance instance = startInstance(TIMEOUT)) {
+      rollBackUpdate(instance);
+    }
+  }
+
+  /** Closes the instance's data source, and returns once the home group keeps only the outcome. */
+  private String createPendingUndo(Instance instance, int homeGroupId) throws SQLException {
+    String key =
+        Stream.iterate(0, index -> index + 1)
+            .map(index -> new BusinessKey("order-" + index))
+            .filter(
+                each -> BusinessKey.computeGroupId(each.computeHash(), GROUP_COUNT) == homeGroupId)
+            .findFirst()
+            .orElseThrow()
+            .value();
+    try (GlobalTransaction transaction =
+        instance.client().beginWithKey(key, Duration.ofMinutes(10))) {
+      ReleaseDataWriter.executeSql(instance.source(), "UPDATE item SET quantity = 1");
+      instance.source().close();
+      transaction.rollback();
+      TransactionAdmin admin = new TransactionAdmin(cluster.getAdminClient(), TIMEOUT);
+      List<Long> ids = List.of(transaction.getId());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> admin.inspectTransactions(ids).getFirst().transaction() == null);
+      return TransactionIds.format(transaction.getId());
+    }
+  }
+
+  private String runRecoverCommand(String subcommand, String... arguments) throws IOException {
+    Path clientFile =
+        Files.writeString(
+            directory.resolve("seeds.toml"), "seeds = [\"" + cluster.getSeeds().getFirst() + "\"]");
+    String url = "jdbc:sqlite:" + directory.resolve("shop.db") + "?busy_timeout=60000";
+    return InProcessCommands.runCommand(
+        0,
+        Stream.concat(
+                Stream.of("recover", subcommand, "--config", clientFile, STOCK.value(), url),
+                Stream.of(arguments))
+            .toArray());
   }
 
   private Instance startInstance(Duration requestTimeout) throws SQLException {
