@@ -9,14 +9,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.TimeoutException;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -122,10 +123,32 @@ class WrappedTaskTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"wrappingPool", "securityExecutor"})
+  // A probe counts the completions of its thread, which must not include those of earlier tests.
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void timedGetOfTaskThatEndsDuringTheFallbackRollsBack(String beanName) {
+    Executor executor = application.getBean(beanName, Executor.class);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    Runnable debit =
+        () -> {
+          release.join();
+          Applications.insertEntry(database, "slow " + beanName);
+        };
+
+    transactions.assertRollback(
+        () -> {
+          CompletableFuture<Void> result = CompletableFuture.runAsync(debit, executor);
+          assertThatThrownBy(() -> result.get(1, MILLISECONDS))
+              .isInstanceOf(TimeoutException.class);
+          release.complete(true);
+          while (!result.isDone()) {
+            Thread.sleep(1); // The fallback, which does not wait for a future.
+          }
+        });
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "The JDK's wrapper has no accessible field, and succeeds although its task fails",
-      withExceptions = AssertionError.class)
   void exceptionInACompletionServiceRollsBack() {
     CompletionService<Boolean> service =
         new ExecutorCompletionService<>(application.getBean("plainPool", Executor.class));

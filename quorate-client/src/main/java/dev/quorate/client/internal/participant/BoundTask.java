@@ -60,16 +60,25 @@ public final class BoundTask {
     if (work == null || parts == null) {
       return runnable;
     }
+    boolean isWrapper = !(runnable instanceof CompletableFuture.AsynchronousCompletionTask);
     Supplier<?> function = parts.function();
     // Another subclass can override the methods with which a replacement would complete it.
     if (function == null
+        || (isWrapper && !TaskFutures.isInSubmission())
         || !(parts.future().getClass() == CompletableFuture.class
             || parts.future() instanceof PendingWork.ObservedResult)) {
       work.setFuture(parts.future());
       return runnable;
     }
     work.setOwnFuture(parts.future());
-    return new ObservedAsyncTask(work, (CompletableFuture<?>) parts.future(), function);
+    Runnable observed =
+        new ObservedAsyncTask(work, (CompletableFuture<?>) parts.future(), function);
+    try {
+      return TaskWrappers.replaceTask(runnable, observed);
+    } catch (ReflectiveOperationException immutableWrapper) {
+      work.setFuture(parts.future());
+      return runnable;
+    }
   }
 
   /** See {@link PendingWork#setFuture}. */

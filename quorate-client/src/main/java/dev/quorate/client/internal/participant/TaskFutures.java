@@ -4,11 +4,7 @@ import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.Serializable;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -19,20 +15,8 @@ public final class TaskFutures {
   private static final String SUPPLY_TASK_CLASS =
       CompletableFuture.class.getName() + "$AsyncSupply";
   private static final String RUN_TASK_CLASS = CompletableFuture.class.getName() + "$AsyncRun";
-  private static final int MAX_WRAPPER_DEPTH = 4;
-
-  /** The field in which a wrapper, such as Spring Security's or a lambda, keeps its task. */
-  private static final ClassValue<Optional<Field>> DELEGATE_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<Field> computeValue(Class<?> type) {
-          try {
-            return findDelegateField(type);
-          } catch (LinkageError absentFieldType) {
-            return Optional.empty();
-          }
-        }
-      };
+  private static final Set<String> SUBMISSION_METHODS =
+      Set.of("asyncSupplyStage", "asyncRunStage", "completeAsync");
 
   /**
    * The future of a task, and for a task of {@code supplyAsync} or {@code runAsync}, the function
@@ -112,12 +96,40 @@ public final class TaskFutures {
     return isInFunction;
   }
 
+  /**
+   * Returns whether the calling thread is passing a task of {@code supplyAsync} or {@code runAsync}
+   * to its executor. An executor with a queue of its own can pass it on later, on another thread.
+   */
+  static boolean isInSubmission() {
+    String futureClassName = CompletableFuture.class.getName();
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .takeWhile(frame -> !isBoundCall(frame))
+                    .filter(frame -> frame.getClassName().equals(futureClassName))
+                    .findFirst())
+        .filter(frame -> SUBMISSION_METHODS.contains(frame.getMethodName()))
+        .isPresent();
+  }
+
+  private static boolean isBoundCall(StackWalker.StackFrame frame) {
+    return frame.getClassName().equals(BoundTask.class.getName())
+        && frame.getMethodName().equals("callBound");
+  }
+
   /** Returns null if {@code task} has no future, as after {@code Executor.execute}. */
   static @Nullable TaskParts findParts(Runnable task) {
     if (!(task instanceof CompletableFuture.AsynchronousCompletionTask)) {
-      Future<?> future =
-          task instanceof Future<?> own ? own : findWrappedFuture(task, MAX_WRAPPER_DEPTH);
-      return future == null ? null : new TaskParts(future, null);
+      if (task instanceof Future<?> own) {
+        return new TaskParts(
+            CompletionServiceTasks.isServiceTask(task)
+                ? CompletionServiceTasks.getSubmitterFuture(own)
+                : own,
+            null);
+      }
+      Runnable wrapped = TaskWrappers.findTask(task);
+      return wrapped == null ? null : findParts(wrapped);
     }
     try (FieldReader reader = new FieldReader(task)) {
       reader.writeObject(task);
@@ -125,45 +137,5 @@ public final class TaskFutures {
     } catch (IOException notSerializable) {
       return null;
     }
-  }
-
-  /**
-   * Returns the future of the {@link CompletableFuture}'s task that {@code wrapper} contains, or
-   * null. Only executors get such a task, so any code that has one is there to run it.
-   */
-  private static @Nullable Future<?> findWrappedFuture(Runnable wrapper, int remainingDepth) {
-    Field field = DELEGATE_FIELDS.get(wrapper.getClass()).orElse(null);
-    try {
-      if (field == null || remainingDepth == 0 || !(field.get(wrapper) instanceof Runnable task)) {
-        return null;
-      } else if (!(task instanceof CompletableFuture.AsynchronousCompletionTask)) {
-        return findWrappedFuture(task, remainingDepth - 1);
-      }
-      TaskParts parts = findParts(task);
-      return parts == null ? null : parts.future();
-    } catch (IllegalAccessException inaccessible) {
-      return null;
-    }
-  }
-
-  /** A wrapper with a {@link BoundTask} has observed its task already. */
-  private static Optional<Field> findDelegateField(Class<?> wrapperClass) {
-    List<Field> fields = new ArrayList<>();
-    for (Class<?> type = wrapperClass; type != null; type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        int modifiers = field.getModifiers();
-        if (field.getType() == BoundTask.class) {
-          return Optional.empty();
-        } else if (field.getType() == Runnable.class && !Modifier.isStatic(modifiers)) {
-          fields.add(field);
-        }
-      }
-    }
-    // A worker that drains a queue assigns its field, and may hold another submitter's task.
-    return fields.size() == 1
-            && Modifier.isFinal(fields.get(0).getModifiers())
-            && fields.get(0).trySetAccessible()
-        ? Optional.of(fields.get(0))
-        : Optional.empty();
   }
 }
