@@ -28,3 +28,10 @@ It also refuses a key that is meant to be such a constant, until one operand has
 | Refuse unless another component is named like an id | `(customerId, attempt)` passes, and `(reference, coupon)` fails |
 
 `absentPropertyWithAnotherNameIsRefusedInFormat` is expected to fail too.
+
+## A third attempt
+
+**Fixed: a request id whose name the check did not see.** In a format, `#headers['Idempotency-Key']`, `#request.getHeader('X-Request-Id')` and `#requestId?.trim()` gave the text "null", because the check read only the last property or method of a path. It now reads a lookup's literal key, accepts hyphens, and skips conversions such as `trim`
+(`absentIdOfLookupIsRefusedInFormat`, `absentIdWithConversionIsRefusedInFormat`). The cost is that such a key needs a default, like one with a null `requestId`.
+
+**Still open: a null with any other name.** Two more rules were considered and not built. Refusing a null that is named just `id` fails `Order(id, customer, orderNumber)`, whose `id` the database assigns later. Refusing a null anywhere behind a request id fails `#idempotencyKey.tenant` beside `#idempotencyKey.value`.

@@ -15,11 +15,13 @@ import org.springframework.expression.TypedValue;
 import org.springframework.expression.spel.ExpressionState;
 import org.springframework.expression.spel.SpelNode;
 import org.springframework.expression.spel.ast.CompoundExpression;
+import org.springframework.expression.spel.ast.Indexer;
 import org.springframework.expression.spel.ast.Literal;
 import org.springframework.expression.spel.ast.MethodReference;
 import org.springframework.expression.spel.ast.OpPlus;
 import org.springframework.expression.spel.ast.PropertyOrFieldReference;
 import org.springframework.expression.spel.ast.SpelNodeImpl;
+import org.springframework.expression.spel.ast.StringLiteral;
 import org.springframework.expression.spel.ast.TypeReference;
 import org.springframework.expression.spel.ast.ValueRef;
 import org.springframework.expression.spel.ast.VariableReference;
@@ -38,6 +40,10 @@ final class KeyExpression {
   /** The JDK's methods that convert their arguments to text. */
   private static final Set<String> FORMATTING_METHOD_NAMES =
       Set.of("append", "concat", "format", "formatted", "join", "toString", "valueOf");
+
+  /** The JDK's methods whose result is absent only if their receiver is. */
+  private static final Set<String> CONVERSION_METHOD_NAMES =
+      Set.of("orElse", "strip", "toLowerCase", "toUpperCase", "trim");
 
   private static final Set<String> HASH_METHOD_NAMES =
       Set.of("hash", "hashCode", "identityHashCode");
@@ -231,13 +237,43 @@ final class KeyExpression {
             .formatted(name));
   }
 
-  /** Returns whether {@code node} ends with a property or an accessor of an identifier. */
-  private static boolean namesIdentifier(SpelNodeImpl node) {
-    SpelNode last =
-        node instanceof CompoundExpression ? node.getChild(node.getChildCount() - 1) : node;
-    return (last instanceof PropertyOrFieldReference property
-            && KeyOperands.isIdentifierName(property.getName()))
-        || (last instanceof MethodReference call && KeyOperands.isIdentifierName(call.getName()));
+  /**
+   * Returns whether {@code node} ends with a parameter, a property, an accessor or a lookup of an
+   * identifier. Only conversions, such as {@code ?.trim()}, may follow that.
+   */
+  private boolean namesIdentifier(SpelNodeImpl node) {
+    SpelNodeImpl last = node;
+    if (node instanceof CompoundExpression) {
+      int index = node.getChildCount() - 1;
+      while (index > 0 && isConversion(node.getChild(index))) {
+        index--;
+      }
+      last = (SpelNodeImpl) node.getChild(index);
+    }
+    String name = findName(last);
+    return name != null && KeyOperands.isIdentifierName(name);
+  }
+
+  private static boolean isConversion(SpelNode node) {
+    return node instanceof ToStringCall
+        || (node instanceof MethodReference call
+            && CONVERSION_METHOD_NAMES.contains(call.getName()));
+  }
+
+  /** For a lookup, such as {@code ['Request-Id']} or {@code get('Request-Id')}, returns its key. */
+  private @Nullable String findName(SpelNodeImpl node) {
+    if (node instanceof PropertyOrFieldReference property) {
+      return property.getName();
+    } else if (node instanceof MethodReference call
+        && KeyOperands.isIdentifierName(call.getName())) {
+      return call.getName();
+    } else if ((node instanceof Indexer || node instanceof MethodReference)
+        && node.getChildCount() == 1
+        && node.getChild(0) instanceof StringLiteral key) {
+      return (String) key.getLiteralValue().getValue();
+    }
+    int index = findParameterIndex(node);
+    return index < 0 || parameterNames == null ? null : parameterNames[index];
   }
 
   private static void requireIdentifiers(@Nullable Object value, boolean trustsToString) {

@@ -35,9 +35,9 @@ final class KeyOperands {
   private static final List<Class<?>> CONTAINER_TYPES =
       List.of(Optional.class, OptionalInt.class, OptionalLong.class, Record.class, List.class);
 
-  /** Names of a request's identifier, in camel case or snake case, unlike {@code couponId}. */
+  /** Names of a request's identifier, in camel, snake or kebab case, unlike {@code couponId}. */
   private static final Pattern IDENTIFIER_NAME =
-      Pattern.compile("(?i).*((request|idempotency|deduplication)_?(id|uuid|key|token)|nonce)");
+      Pattern.compile("(?i).*((request|idempotency|deduplication)[_-]?(id|uuid|key|token)|nonce)");
 
   private KeyOperands() {}
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,10 @@ class KeyExpressionTest {
 
   public interface Handler {
     void placeOrder(Object value, @RequestHeader String header, Order order);
+  }
+
+  public interface CheckoutHandler {
+    void placeOrder(Checkout checkout, String requestId);
   }
 
   @ParameterizedTest
@@ -108,6 +113,44 @@ class KeyExpressionTest {
       assertThatThrownBy(() -> evaluateKey(source, new Checkout("ann", id)))
           .hasMessageContainingAll("requestId", "has no value");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#p0['Idempotency-Key']",
+        "#p0.get('Idempotency-Key')",
+        "#p0.get('Idempotency-Key')?.trim()?.toLowerCase()"
+      })
+  void absentIdOfLookupIsRefusedInFormat(String operand) {
+    String source = "'a/%s/%s/%s'.formatted(#p0['customer'], #p0['coupon'], " + operand + ")";
+
+    assertThat(evaluateKey(source, Map.of("customer", "ann", "Idempotency-Key", "7")))
+        .isEqualTo("a/ann/null/7");
+    assertThatThrownBy(() -> evaluateKey(source, Map.of("customer", "ann")))
+        .hasMessageContainingAll("Idempotency-Key", "has no value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#p0.requestId?.toString()", "#requestId?.trim()", "#p1?.toString()"})
+  void absentIdWithConversionIsRefusedInFormat(String operand) {
+    KeyExpression expression =
+        new KeyExpression(
+            ClassUtils.getMethod(CheckoutHandler.class, "placeOrder", (Class<?>[]) null),
+            "'a/%s/%s'.formatted(#p0.customer, " + operand + ")");
+
+    assertThat(expression.evaluateText(new Object[] {new Checkout("ann", 7), "7"}))
+        .isEqualTo("a/ann/7");
+    assertThatThrownBy(
+            () -> expression.evaluateText(new Object[] {new Checkout("ann", null), null}))
+        .hasMessageContaining("has no value");
+  }
+
+  @Test
+  void absentDetailWithConversionKeepsTheKey() {
+    assertThat(
+            evaluateKey("'%s/%s'.formatted(#p0.id, #p0.coupon?.trim())", new Purchase("7", null)))
+        .isEqualTo("7/null");
   }
 
   @Test
