@@ -34,3 +34,5 @@ A record's field is immutable, and its constructor is application code that a co
 
 **Cost.** A wrapped task in a transaction costs a partial stack walk, and gets the probe of any other task, with its needless rollbacks, such as that of a caller that only polls `isDone` after a timeout. Java 24 and later print one warning at the first task of a completion service in a transaction.
 A JVM that refuses the read or the write of the field behaves as before.
+
+A stress run without a database had 24 threads and ten correct ways to wait, on a plain executor and through three wrappers, on 8 cores with a load of about 70. In one run of 20 s, none of 23,927 transactions rolled back. Before, 314 of 8,783 did, all with a wrapper that submits its task to the pool again.
