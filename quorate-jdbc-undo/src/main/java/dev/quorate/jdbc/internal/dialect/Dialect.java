@@ -218,6 +218,14 @@ public interface Dialect extends CoreDialect {
     return false;
   }
 
+  /**
+   * Returns whether the driver may query the catalog for the metadata of a result. Such a driver
+   * enters autocommit mode without a round trip.
+   */
+  default boolean queriesCatalogForMetadata() {
+    return false;
+  }
+
   /** Returns whether a procedure can commit a transaction that its caller has begun. */
   default boolean canProcedureCommitCaller() {
     return false;

@@ -715,12 +715,15 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     sender.endTransaction();
     try {
       idleTimeout.endTransaction();
+      if (dialect.queriesCatalogForMetadata()) {
+        restoreIdleMode(); // Such a query would otherwise open a transaction with its own snapshot.
+      }
       if (isReadOnlyFlagSuspended) {
         isReadOnlyFlagSuspended = false;
         connection.setReadOnly(true);
       }
     } catch (SQLException failure) {
-      LOGGER.debug("Resetting the idle timeout or the read-only flag failed", failure);
+      LOGGER.debug("Resetting the session after its transaction failed", failure);
       abortConnection();
     }
     writtenTables.endTransaction();

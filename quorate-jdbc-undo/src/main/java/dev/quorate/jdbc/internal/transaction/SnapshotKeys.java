@@ -21,7 +21,7 @@ final class SnapshotKeys {
 
   private boolean hasFurtherKeys;
 
-  /** The part of {@link #keys} that no read has sent as its own. */
+  /** The part of {@link #keys} that no read has validated as its own. */
   private Set<ReadKey> uncheckedKeys = Set.of();
 
   /** Adds keys that the snapshot's reads depend on, but do not validate. */
@@ -33,6 +33,14 @@ final class SnapshotKeys {
       }
     }
     addKeys(part);
+  }
+
+  /** Adds keys that a read of the snapshot validates, at the coordinator or in the database. */
+  synchronized void addCheckedKeys(Collection<ReadKey> part) {
+    addKeys(part);
+    if (!uncheckedKeys.isEmpty()) {
+      part.forEach(uncheckedKeys::remove);
+    }
   }
 
   /** Adds the keys of {@code earlier}, a snapshot whose reads a replay repeats in this one. */
@@ -87,10 +95,7 @@ final class SnapshotKeys {
       relatedKeys = List.copyOf(otherKeys);
     }
     boolean isContinuation = hasFurtherKeys || !(largePart.isEmpty() || largePart.equals(ownKeys));
-    addKeys(ownKeys);
-    if (!uncheckedKeys.isEmpty()) {
-      ownKeys.forEach(uncheckedKeys::remove);
-    }
+    addCheckedKeys(ownKeys);
     return new ReadSet(position, checkpoint, ownKeys, relatedKeys, isContinuation, maxGrantIndex);
   }
 }

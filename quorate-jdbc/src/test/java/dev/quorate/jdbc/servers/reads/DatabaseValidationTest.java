@@ -3,13 +3,16 @@ package dev.quorate.jdbc.servers.reads;
 import static dev.quorate.jdbc.servers.StockService.assertUnreadable;
 import static dev.quorate.jdbc.servers.StockService.readQuantity;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static dev.quorate.jdbc.servers.reads.UndecidedWriteTest.assertSerializationFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.core.Resolution;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoScanner;
@@ -79,14 +82,7 @@ class DatabaseValidationTest {
     assertThat(reader.checkCount).hasValue(0);
 
     reader.releaseCheckReplies();
-    createWait()
-        .untilAsserted(
-            () -> {
-              reader.resetCounts();
-              readIdleRow();
-              assertThat(reader.checkCount).hasValue(1);
-              assertThat(reader.summaries.count).hasValue(0);
-            });
+    waitUntilChecksResume();
   }
 
   @Test
@@ -223,6 +219,24 @@ class DatabaseValidationTest {
   }
 
   @Test
+  void snapshotOfAQueryWithoutACheckHasNoStateBetweenTwoBranches() throws Exception {
+    GlobalTransaction transfer = writer.prepareUpdate(1, 7);
+    readIdleRow();
+    try (Connection report = reader.dataSource.getConnection()) {
+      if (engine != Engine.SQLITE) {
+        report.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      }
+      report.setAutoCommit(false);
+      assertThat(readQuantity(report, 2, 0)).isEqualTo(10);
+      commitCredit(transfer);
+      reader.releaseCheckReplies();
+      waitUntilChecksResume();
+
+      assertSerializationFailure(() -> readQuantity(report, 1, 0));
+    }
+  }
+
+  @Test
   void poolOfOneConnectionSuffices() throws Exception {
     reader.close();
     startReader(StockService.createOptions().borrowPhaseTwoConnectionPerBatch());
@@ -280,6 +294,27 @@ class DatabaseValidationTest {
             database.getUrl(),
             options);
     reader.withholdCheckReplies();
+  }
+
+  private void waitUntilChecksResume() {
+    createWait()
+        .untilAsserted(
+            () -> {
+              reader.resetCounts();
+              readIdleRow();
+              assertThat(reader.checkCount).hasValue(1);
+              assertThat(reader.summaries.count).hasValue(0);
+            });
+  }
+
+  /** Sets row 2 to 13 in another branch of {@code transfer}, and waits for its phase two. */
+  private void commitCredit(GlobalTransaction transfer) throws SQLException {
+    try (TransactionContext.Scope ignored = transfer.getContext().bind();
+        Connection connection = writer.dataSource.getConnection()) {
+      Queries.executeSql(connection, "UPDATE stock SET quantity = 13 WHERE id = 2");
+    }
+    transfer.commit();
+    createWait().until(() -> database.queryRows("SELECT 1 FROM quorate_undo").isEmpty());
   }
 
   private void readIdleRow() throws SQLException {

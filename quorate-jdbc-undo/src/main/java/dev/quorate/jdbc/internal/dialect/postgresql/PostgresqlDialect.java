@@ -214,6 +214,11 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
   }
 
   @Override
+  public boolean queriesCatalogForMetadata() {
+    return true;
+  }
+
+  @Override
   public boolean ignoresReadOnlyFlag(Connection connection) throws SQLException {
     return connection.isReadOnly()
         && Queries.queryString(connection, "SHOW transaction_read_only").equals("off");
