@@ -7,6 +7,6 @@
 **Fix.** In one call, a statement that uses rows after the creation of a view or a function may concern any table. `IndirectTables` then searches the whole text, including a function's body in a string literal.
 A first fix only widened that search, which does not run unless the call concerns any table. So it helped only targets with a foreign key.
 
-**Cost.** Such a call waits for all writers of its own resource, and a column with the name of another resource's table can delay or refuse it. No other model has tested the second fix.
+**Cost.** Such a call waits for all writers of its own resource, and a column with the name of another resource's table can delay or refuse it. A [later fix](copy-after-change-in-same-call.md) replaced this one, which missed other forms.
 
 **Test.** `ScriptViewMigrationTest`. The three cases of `copyIntoPlainTableWaitsForWriter` failed before the second fix was complete.

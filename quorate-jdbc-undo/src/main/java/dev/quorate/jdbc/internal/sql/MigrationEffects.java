@@ -50,9 +50,6 @@ public record MigrationEffects(
   private static final Pattern VERSION_COMMENT =
       Pattern.compile("(?s)\\s*/\\*M?!\\d*\\s(.*)\\*/[\\s;]*");
 
-  private static final Pattern CODE_DEFINITION =
-      Pattern.compile("(?i)\\bCREATE\\b[^;(]*\\b(VIEW|FUNCTION)\\b");
-
   /** The objects on which no undo depends, and whose removal fails if a table depends on them. */
   private static final String[] INDEPENDENT_OBJECTS =
       "VIEW SEQUENCE EVENT ROLE USER GROUP PRIVILEGES STATISTICS TABLESPACE SERVER PREPARE"
@@ -96,6 +93,10 @@ public record MigrationEffects(
       boolean isConcurrent) {
     private Addition markConcurrent() {
       return new Addition(table, addsColumn, columnTypes, indexedColumns, /* isConcurrent= */ true);
+    }
+
+    Addition replaceTable(RelationName newTable) {
+      return new Addition(newTable, addsColumn, columnTypes, indexedColumns, isConcurrent);
     }
   }
 
@@ -146,13 +147,19 @@ public record MigrationEffects(
     return !additions.isEmpty() || !routines.isEmpty();
   }
 
-  /** Returns whether {@code sql} may create a view or a function. */
-  public static boolean definesCode(String sql) {
-    return CODE_DEFINITION.matcher(sql).find();
+  /** Returns whether {@code sql} may create a routine, whose body can be a string literal. */
+  public static boolean definesRoutine(String sql, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      return tokens.isKeyword(0, "CREATE")
+          && tokens.isKeyword(findTypeIndex(tokens), "FUNCTION", "PROCEDURE");
+    } catch (SQLException unsupported) {
+      return true;
+    }
   }
 
   /** Returns whether {@code sql}, which has these effects, may read or write rows. */
-  private boolean mayUseRows(String sql, SqlSyntax syntax) {
+  boolean mayUseRows(String sql, SqlSyntax syntax) {
     try {
       return switch (kind) {
         case QUERY -> !relations.isEmpty() || !calls.isEmpty();
@@ -173,14 +180,12 @@ public record MigrationEffects(
     List<Addition> additions = new ArrayList<>();
     List<Identifier> routines = new ArrayList<>();
     Set<UndoHazard> hazards = EnumSet.noneOf(UndoHazard.class);
-    boolean hasDefinedCode = false;
+    EarlierStatements earlierStatements = new EarlierStatements(syntax);
     for (String sql : statements) {
-      MigrationEffects effects = findEffects(sql, syntax);
-      // The catalog does not show yet what a view or a function of an earlier statement reads.
-      if (hasDefinedCode && effects.mayUseRows(sql, syntax)) {
-        effects = effects.addUnknownChange();
+      MigrationEffects effects = earlierStatements.extendEffects(sql, findEffects(sql, syntax));
+      if (statements.size() > 1) {
+        earlierStatements.recordStatement(sql);
       }
-      hasDefinedCode = hasDefinedCode || definesCode(sql);
       hazards.add(effects.hazard);
       kind = Collections.max(List.of(kind, effects.kind));
       names.addAll(effects.relations);
@@ -223,11 +228,14 @@ public record MigrationEffects(
     }
   }
 
-  public static MigrationEffects findEffects(String sql, SqlSyntax syntax) {
+  /** Returns the statement inside {@code sql} if that is one version comment, or {@code sql}. */
+  static String unwrapVersionComment(String sql) {
     Matcher comment = VERSION_COMMENT.matcher(sql);
-    if (comment.matches() && !comment.group(1).contains("*/")) {
-      return findEffects(comment.group(1), syntax);
-    }
+    return comment.matches() && !comment.group(1).contains("*/") ? comment.group(1) : sql;
+  }
+
+  public static MigrationEffects findEffects(String text, SqlSyntax syntax) {
+    String sql = unwrapVersionComment(text);
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
       if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD", "REFRESH")
@@ -281,17 +289,21 @@ public record MigrationEffects(
         kind, relations, calls, additions, routines, UndoHazard.findHazard(tokens));
   }
 
+  /** Returns the index of the object type in the DDL of {@code tokens}. */
+  static int findTypeIndex(Tokens tokens) {
+    return tokens.findIndex(
+        1,
+        index ->
+            (tokens.isKeyword(index, OTHER_OBJECTS)
+                    || tokens.isKeyword(index, REFERENCED_OBJECTS)
+                    || tokens.isKeyword(index, INDEPENDENT_OBJECTS))
+                && !tokens.isSymbol(index - 1, "=")); // As in DEFINER = user.
+  }
+
   private static MigrationEffects findDefinitionEffects(Tokens tokens, String sql, SqlSyntax syntax)
       throws SQLException {
     boolean copiesRows = QueryStructure.createsTableFromQuery(sql, syntax);
-    int typeIndex =
-        tokens.findIndex(
-            1,
-            index ->
-                (tokens.isKeyword(index, OTHER_OBJECTS)
-                        || tokens.isKeyword(index, REFERENCED_OBJECTS)
-                        || tokens.isKeyword(index, INDEPENDENT_OBJECTS))
-                    && !tokens.isSymbol(index - 1, "=")); // As in DEFINER = user.
+    int typeIndex = findTypeIndex(tokens);
     boolean isCreation = tokens.isKeyword(0, "CREATE");
     List<RelationName> names = new ArrayList<>();
     if (tokens.isKeyword(typeIndex, "INDEX", "TRIGGER", "POLICY")) {
@@ -436,7 +448,7 @@ public record MigrationEffects(
     }
   }
 
-  private static int skipModifiers(Tokens tokens, int startIndex) {
+  static int skipModifiers(Tokens tokens, int startIndex) {
     return tokens.findIndex(
         startIndex, index -> !tokens.isKeyword(index, "IF", "NOT", "EXISTS", "ONLY"));
   }

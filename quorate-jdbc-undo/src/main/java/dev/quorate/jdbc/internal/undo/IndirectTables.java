@@ -141,7 +141,8 @@ final class IndirectTables {
     for (String sql : statements) {
       boolean isCode =
           CODE_VERBS.contains(MigrationEffects.findVerb(sql, dialect.getSyntax()))
-              || (statements.size() > 1 && MigrationEffects.definesCode(sql));
+              || (statements.size() > 1
+                  && MigrationEffects.definesRoutine(sql, dialect.getSyntax()));
       code.append(isCode ? sql : Scripts.maskCommentsAndStrings(sql, dialect.getSyntax()));
       code.append(";\n");
       codeNames.addAll(extractNames(sql));

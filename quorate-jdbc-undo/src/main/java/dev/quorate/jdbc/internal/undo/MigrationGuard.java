@@ -61,7 +61,8 @@ public final class MigrationGuard {
 
   /**
    * Has a row if a function of this name may read a table. That excludes those of an extension that
-   * are immutable, also in the steps of an aggregate, or are compiled and overload a built-in one.
+   * are immutable, also in the steps of an aggregate, or are compiled and overload a built-in one,
+   * and the random functions of pgcrypto and uuid-ossp.
    */
   private static final String READING_FUNCTION_SQL =
       """
@@ -71,6 +72,7 @@ public final class MigrationGuard {
           WHERE classid = CAST('pg_catalog.pg_proc' AS regclass) AND objid = p.oid AND deptype = 'e')
         AND (NOT EXISTS (SELECT FROM pg_catalog.pg_proc step
             WHERE step.oid IN (p.oid, aggtransfn, aggfinalfn) AND step.provolatile <> 'i')
+          OR coalesce(probin, '') IN ('$libdir/pgcrypto', '$libdir/uuid-ossp')
           OR (probin IS NOT NULL AND EXISTS (SELECT FROM pg_catalog.pg_proc builtin
             WHERE builtin.proname = p.proname AND builtin.pronamespace = CAST('pg_catalog' AS regnamespace)))))
       """;

@@ -75,6 +75,26 @@ final class HarmlessMigrationTest extends EngineTest {
   }
 
   @Test
+  void ordinaryScriptsDoNotWait() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only pgJDBC runs several statements by default");
+
+    for (String sql :
+        List.of(
+            "CREATE TABLE tag (id SERIAL PRIMARY KEY, name VARCHAR(9) CHECK (length(name) > 0), created TIMESTAMP DEFAULT now()); CREATE INDEX ON tag (name); INSERT INTO tag (name) VALUES ('new')",
+            "ALTER TABLE note ADD title TEXT; UPDATE note SET title = content; ALTER TABLE note ALTER title SET DEFAULT ''; DELETE FROM note",
+            "DROP TABLE IF EXISTS tag; CREATE TABLE tag (LIKE note INCLUDING ALL); INSERT INTO tag SELECT * FROM note; DROP TABLE note; ALTER TABLE tag RENAME TO note; UPDATE note SET title = ''",
+            "DROP TABLE IF EXISTS draft; CREATE TABLE draft AS SELECT id FROM note; DROP TABLE draft; SELECT id INTO draft FROM note; DELETE FROM draft",
+            "SET LOCAL search_path TO %s, public; SET LOCAL lock_timeout = '9s'; DELETE FROM note",
+            "CREATE TYPE color AS ENUM ('red'); COMMENT ON TABLE note IS 'CREATE VIEW'; GRANT SELECT ON note TO PUBLIC; DELETE FROM note",
+            "SELECT pg_catalog.set_config('search_path', '', true); CREATE TABLE %s.tag (id INT); CREATE SEQUENCE %s.tag_id; ALTER TABLE ONLY %s.tag ALTER id SET DEFAULT nextval('%s.tag_id'::regclass); ALTER TABLE %s.tag ENABLE TRIGGER ALL; INSERT INTO %s.note VALUES (1); SELECT pg_catalog.setval('%s.tag_id', 1)")) {
+      executeSql(connection, sql.replace("%s", database.getName()));
+      connection.commit();
+    }
+
+    assertThat(database.queryRows("SELECT id FROM note")).containsExactly("1");
+  }
+
+  @Test
   void overloadOfExtensionDoesNotWait() throws SQLException {
     assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has extensions");
     database.execute(
@@ -83,6 +103,9 @@ final class HarmlessMigrationTest extends EngineTest {
 
     assertThat(queryString(connection, "SELECT coalesce(MAX(id), 0) FROM note")).isEqualTo("0");
     executeSql(connection, "UPDATE note SET content = replace(gen_random_uuid()::text, '-', '')");
+    executeSql(
+        connection,
+        "ALTER TABLE note ALTER content SET DEFAULT gen_salt('md5'); INSERT INTO note VALUES (1)");
     connection.commit();
 
     database.execute(
