@@ -231,6 +231,28 @@ final class UnwrappedCopyTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deferredConstraintOfAnImportAcceptsNoUndecidedParent() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT REFERENCES stock INITIALLY DEFERRED)");
+    try (Connection connection = openConnection()) {
+      connection.setAutoCommit(false);
+      getManager(connection).copyIn("COPY line FROM STDIN", new StringReader("1\t4\n"));
+      GlobalTransaction writer = wrapped.beginTransaction();
+      wrapped.executeAsync(writer, "INSERT INTO stock VALUES (4, 40, 1)").join();
+
+      CompletableFuture<Void> commit = startReader(Scope.LOCAL, unused -> connection.commit());
+      createWait().until(() -> commit.isDone() || wrapped.readStatus().waiterCount() > 0);
+      List<String> rowsBeforeDecision = database.queryRows("SELECT id FROM line");
+      writer.commit();
+      commit.join();
+      wrapped.waitUntilSettled();
+
+      assertThat(rowsBeforeDecision).isEmpty();
+    }
+  }
+
+  @Test
   void importsBelongToTheirTransactions() throws Exception {
     try (Connection connection = openConnection()) {
       connection.setAutoCommit(false);
