@@ -17,4 +17,4 @@ The text of MySQL's top-level `EXECUTE` is known, and gets the exact check.
 
 **Cost.** No round trip. A `DO` block is refused if it only defines a routine with such an assignment, or updates a column of that name in another table and also mentions the reservable one.
 
-**Open.** Names that come from a bound parameter or from a table are in no text. A safe trigger's assignment to `NEW` is not checked either; that was read in the code, and not reproduced.
+**Open.** Names that come from a bound parameter or from a table are in no text. A safe trigger's assignment to `NEW` is not checked either, if the statement is an addition. `CounterKnownIssueTest` shows both.
