@@ -6,10 +6,13 @@
 
 **Cause.** The branch ignored the flag.
 
-**Fix.** A recognized write fails with SQLSTATE 25006. On PostgreSQL, an unknown routine runs in a read-only subtransaction. MySQL cannot change an open transaction's access mode, so the local commit compares the session's `Com_` counters of writing statements with those before the first routine. A check directly after the statement would break a streamed result and `FOUND_ROWS()`, so autocommit mode has none.
+**Fix.** A recognized write fails with SQLSTATE 25006. On PostgreSQL, an unknown routine runs in a read-only subtransaction. MySQL cannot change an open transaction's access mode, so the local commit compares the session's `Com_` counters of writing statements with those before the first routine. A check directly after the statement would break a streamed result and `FOUND_ROWS()`, so autocommit mode had none at first.
 
 **Tests.** `SessionConformanceTest#readOnlyTransactionCannotWrite`, `PreparedBranchTest#functionCannotWriteInReadOnlyTransaction`, `HiddenEffectTest#routineCannotWriteInReadOnlyTransactionOfMysql`.
 
 **Cost.** Two round trips for each such routine on PostgreSQL, and two for each such local transaction on MySQL.
 
-**Open.** `HiddenEffectTest#routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode` is expected to fail. Comparing the counters at the next statement or the prepare would work, but was not built: each read-only query with an uncommon built-in function would pay two round trips.
+**Autocommit mode on MySQL** was fixed later. The counters are compared at once if the routine returns no result set. Otherwise they are compared before the next statement that is not read-only in autocommit mode, or before the prepare. So a sequence of such queries pays two round trips in total. A write rolls the global transaction back.
+The tests are `routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode`, which was expected to fail, `routineWithResultCannotWriteOnReadOnlyConnectionOfMysql` and `readingRoutineOnReadOnlyConnectionOfMysqlKeepsResultAndLaterWrites`.
+
+The comparison is omitted if the driver's own objects are exposed, or if that next statement both writes and reads diagnostics such as `FOUND_ROWS()`, because the counters would include legitimate writes.

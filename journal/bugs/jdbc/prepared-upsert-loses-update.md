@@ -15,4 +15,6 @@ The check locks only a row that the branch has read, so it takes no gap lock for
 
 A model found that the first version scanned all read rows for each upserted one: 11.5 s for a batch of 30,000, against 0.55 s. A hash set of the read keys now filters them. No test pins that, because it shows only as CPU time.
 
-**Open.** `MERGE`, `INSERT ... SELECT`, and [an upsert after an empty result](../../decisions/jdbc/prepared-lost-updates.md#an-upsert-after-an-empty-result).
+**`MERGE`** was added later. One whose source is a `VALUES` list or a select list of constants, as Hibernate and jOOQ generate it, becomes an equivalent upsert. The tests are `eachMergeFormIsChecked` and `mergeThatLosesNothingCommits`. [An upsert after an empty result](prepared-upsert-after-empty-result.md) has its own entry.
+
+**Open.** A `MERGE` from a table, `INSERT ... SELECT` and an update with a subquery. Their rows are known only after a second evaluation of the source, which can have side effects, select other rows, and lock in another order. The tests `mergeFromTableIsRefused`, `upsertOfSelectedRowIsRefused` and `updateWithSubqueryIsRefused` are expected to fail.

@@ -19,9 +19,9 @@ A branch's write is invisible from its local commit until its phase two. That ha
 | **Before an update that replaces a value which the application has read, lock the row and compare** | Chosen |
 
 The check needs the shape of two statements, so `RowStatement` parses plain columns of one table, and an update or [an upsert](../../bugs/jdbc/prepared-upsert-loses-update.md) of one table. If its condition is not the primary key, a query with that condition first locks the rows and returns their keys. Anything else is not checked, because refusing it would refuse the SQL for which this mode exists.
-So **the fix is partial**, and `LostUpdateTest#procedureThatReplacesStaleValueIsRefused` is expected to fail.
+So **the fix is partial**, and `LostUpdateTest#laterStatementOfProcedureIsChecked` is expected to fail.
 
-No check can be complete. A branch that reads a value and then calls a procedure with a number sends the same SQL whether the number replaces that value or is added to it. Refusing both would refuse correct debits under any contention.
+No check can be complete. A branch that reads a value and then calls a procedure with a number sends the same SQL whether the number replaces that value or is added to it. Refusing both would refuse correct debits under any contention. Only [a simple procedure's source](../../bugs/jdbc/prepared-procedure-loses-update.md) tells them apart.
 
 A false refusal would repeat in every retry, so the check refuses only with a proof:
 
@@ -36,7 +36,7 @@ It costs one round trip per such update, also without a conflict, and one per en
 
 ### An upsert after an empty result
 
-`LostUpdateTest#upsertAfterEmptyResultIsRefused` is expected to fail. A fix is possible, but none of these was built:
+None of these options works alone. [The fix](../../bugs/jdbc/prepared-upsert-after-empty-result.md) combines them:
 
 | Option | Obstacle |
 |---|---|

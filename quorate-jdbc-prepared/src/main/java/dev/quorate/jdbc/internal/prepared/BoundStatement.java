@@ -39,11 +39,11 @@ record BoundStatement(
 
   /** Returns a name that differs between the tables of two tenants. */
   String formatTable() {
-    return formatSetting("setCatalog")
-        + "/"
-        + formatSetting("setSchema")
-        + "/"
-        + RowStatement.normalizeName(shape.table());
+    return formatNamespace(settings) + "/" + RowStatement.normalizeName(shape.table());
+  }
+
+  static String formatNamespace(Map<String, DriverCall> settings) {
+    return formatSetting(settings, "setCatalog") + "/" + formatSetting(settings, "setSchema");
   }
 
   /** Returns the values of the conditions as text, by column, or nothing if one is not simple. */
@@ -197,17 +197,40 @@ record BoundStatement(
     return setter != null && !(setter.arguments()[1] instanceof AutoCloseable);
   }
 
+  /**
+   * Returns whether a row of {@link #splitUpsert} is in the snapshot of a MySQL transaction. If so,
+   * {@code ROW_COUNT()} is 1 afterwards, as it is after the row's insert.
+   */
+  boolean isVisibleInSnapshot(Connection connection) throws SQLException {
+    StringJoiner sql =
+        new StringJoiner(
+            " AND ", "SELECT 1 FROM " + shape.table() + " WHERE ", " LIMIT 1 INTO @quorate_found");
+    shape.conditions().keySet().forEach(column -> sql.add(column + " = ?"));
+    try (PreparedStatement statement = connection.prepareStatement(sql.toString())) {
+      bindParameters(
+          statement,
+          shape.conditions().values().stream().map(RowStatement.Constant::parameterIndex).toList());
+      statement.execute();
+      return statement.getUpdateCount() != 0;
+    }
+  }
+
+  private void bindParameters(PreparedStatement statement, List<Integer> parameterIndexes)
+      throws SQLException {
+    for (int index = 0; index < parameterIndexes.size(); index++) {
+      DriverCall setter = parameters.get(parameterIndexes.get(index));
+      if (setter != null) {
+        @Nullable Object[] arguments = setter.arguments().clone();
+        arguments[0] = index + 1;
+        new DriverCall(setter.method(), arguments).invokeOn(statement);
+      }
+    }
+  }
+
   private List<List<@Nullable Object>> queryRows(
       Connection connection, String sql, List<Integer> parameterIndexes) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameterIndexes.size(); index++) {
-        DriverCall setter = parameters.get(parameterIndexes.get(index));
-        if (setter != null) {
-          @Nullable Object[] arguments = setter.arguments().clone();
-          arguments[0] = index + 1;
-          new DriverCall(setter.method(), arguments).invokeOn(statement);
-        }
-      }
+      bindParameters(statement, parameterIndexes);
       List<List<@Nullable Object>> rows = new ArrayList<>();
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {
@@ -230,7 +253,7 @@ record BoundStatement(
     }
   }
 
-  private String formatSetting(String setter) {
+  private static String formatSetting(Map<String, DriverCall> settings, String setter) {
     DriverCall call = settings.get(setter);
     return call == null ? "" : String.valueOf(call.arguments()[0]);
   }

@@ -73,6 +73,12 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   /** Whether a local transaction has committed a write since deferred triggers last fired. */
   private boolean mayHavePendingTriggers;
 
+  /**
+   * {@link PreparedDialect#countWrites} before the first unverified routine of a read-only
+   * connection in autocommit mode, or -1.
+   */
+  private long readOnlyWriteCount = -1;
+
   private boolean hasWrite;
   private boolean isPrepared;
   private volatile boolean isEnded;
@@ -250,9 +256,16 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   }
 
   /** Runs within {@link #executeStatement}; see {@link LostUpdateCheck#checkExecution}. */
-  void checkLostUpdates(String sql, StatementEffects effects, List<BoundStatement> executions)
+  @Nullable AbsentRowCheck checkLostUpdates(
+      String sql, StatementEffects effects, List<BoundStatement> executions) throws SQLException {
+    return lostUpdates.checkExecution(getConnection(), sql, effects, executions);
+  }
+
+  /** Runs within {@link #executeStatement}; see {@link LostUpdateCheck#checkRoutineCall}. */
+  void checkRoutineCall(
+      String sql, Map<Integer, DriverCall> parameters, Map<String, DriverCall> settings)
       throws SQLException {
-    lostUpdates.checkExecution(getConnection(), sql, effects, executions);
+    lostUpdates.checkRoutineCall(getConnection(), sql, parameters, settings);
   }
 
   /**
@@ -327,6 +340,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       current.voteReadOnly();
       return;
     }
+    verifyReadOnlyRoutines();
     Connection branchConnection = getConnection();
     database.guard.verifySession(() -> branchConnection);
     boolean isReadOnly =
@@ -639,6 +653,13 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     boolean isInTransactionMode = database.dialect.refusesWritesOnlyInTransaction();
     boolean isReadOnly =
         transaction.isReadOnly && !(transaction.isAutoCommit && isInTransactionMode);
+    if (!(isReadOnly && transaction.isAutoCommit && statement != null)) {
+      if (!effects.readsDiagnostics()) {
+        verifyReadOnlyRoutines();
+      } else if (effects.access() != Access.READ) {
+        readOnlyWriteCount = -1; // The counters would include the writes of this statement.
+      }
+    }
     if (isReadOnly && effects.access() == Access.UNKNOWN && statement != null) {
       transaction.access = transaction.access.selectMax(Access.LOCK);
       transaction.ownAccess = transaction.ownAccess.selectMax(Access.LOCK);
@@ -647,7 +668,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
           && !effects.readsDiagnostics()) {
         transaction.initialWriteCount = database.dialect.countWrites(getConnection());
       }
-      return database.dialect.runReadOnly(getConnection(), execution);
+      return transaction.isAutoCommit
+          ? runReadOnlyInAutoCommit(effects, execution)
+          : database.dialect.runReadOnly(getConnection(), execution);
     }
     transaction.access = transaction.access.selectMax(effects.access());
     transaction.ownAccess = transaction.ownAccess.selectMax(effects.ownAccess());
@@ -662,6 +685,37 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
             : execution.runStatement();
     hasWrite |= statement != null && !(result instanceof ResultSet) && !Boolean.TRUE.equals(result);
     return result;
+  }
+
+  /**
+   * Applies only to MySQL. After a result set, the verification is deferred, because it would break
+   * streaming and {@code FOUND_ROWS()}.
+   */
+  private @Nullable Object runReadOnlyInAutoCommit(StatementEffects effects, Execution execution)
+      throws SQLException {
+    if (readOnlyWriteCount < 0 && !effects.readsDiagnostics() && !getSession().isExposed()) {
+      readOnlyWriteCount = database.dialect.countWrites(getConnection());
+    }
+    Object result = execution.runStatement();
+    if (!(result instanceof ResultSet) && !Boolean.TRUE.equals(result)) {
+      verifyReadOnlyRoutines();
+    }
+    return result;
+  }
+
+  /** Fails the branch if a routine has written since {@link #readOnlyWriteCount} was set. */
+  private void verifyReadOnlyRoutines() throws SQLException {
+    if (readOnlyWriteCount < 0) {
+      return;
+    }
+    boolean hasWritten = database.dialect.countWrites(getConnection()) > readOnlyWriteCount;
+    readOnlyWriteCount = -1;
+    if (hasWritten) {
+      failBranch("a routine has written on a read-only connection");
+      throw new SQLNonTransientException(
+          "A routine has written on a read-only connection, so the global transaction is rolled back",
+          "25006");
+    }
   }
 
   private void handleStatementFailure(

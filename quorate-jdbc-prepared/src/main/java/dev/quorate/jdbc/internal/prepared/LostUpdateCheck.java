@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,7 +87,20 @@ final class LostUpdateCheck {
 
   private record KeyColumns(String table, Set<String> names) {}
 
+  private record RowKey(String table, Map<String, String> values) {}
+
+  /**
+   * A row that a query of {@code columns} has not found.
+   *
+   * @param writeCount as in {@link Row}
+   * @param index as in {@link Row}
+   */
+  private record AbsentRow(Set<String> columns, int writeCount, long index) {}
+
   private final PreparedResource resource;
+
+  /** The latest is last. */
+  private final Map<RowKey, AbsentRow> absentRows = new LinkedHashMap<>(0);
 
   /** The latest is first. */
   private final Deque<Row> rows = new ArrayDeque<>(0);
@@ -101,9 +115,13 @@ final class LostUpdateCheck {
   private int rollbackCount;
   private long readRowCount;
   private boolean isExposed;
+  private boolean hasCalledUnknownCode;
 
   /** See {@link PreparedDialect#skipsLockedRows}. */
   private volatile boolean skipsLockedRows;
+
+  /** See {@link PreparedDialect#protectsReads}. */
+  private volatile boolean protectsReads;
 
   LostUpdateCheck(PreparedResource resource) {
     this.resource = resource;
@@ -115,8 +133,14 @@ final class LostUpdateCheck {
     private final Position position;
     private @Nullable Row row;
     private long moveCount;
+    private final boolean isLocking;
 
-    Recorder(BoundStatement query, Position position) {
+    /** Whether the cursor was before the first row until the first of {@link #CURSOR_MOVES}. */
+    private boolean isUnread;
+
+    Recorder(BoundStatement query, Position position, boolean isLocking, boolean isUnread) {
+      this.isLocking = isLocking;
+      this.isUnread = isUnread;
       this.query = query;
       this.position = position;
     }
@@ -127,7 +151,10 @@ final class LostUpdateCheck {
       if (CURSOR_MOVES.contains(name)) {
         row = null;
         moveCount++;
+      } else if (name.equals("afterLast") || name.equals("unwrap")) {
+        isUnread = false;
       } else if (moveCount <= MAX_ROW_COUNT
+          && !isLocking
           && name.startsWith("get")
           && call.arguments().length > 0) {
         try {
@@ -136,6 +163,25 @@ final class LostUpdateCheck {
               result, column instanceof Integer index ? index : result.findColumn((String) column));
         } catch (SQLException | RuntimeException failure) {
           LOGGER.trace("A value is not recorded", failure); // The call itself may report it.
+        }
+      }
+    }
+
+    /** Follows a call of {@code next} that has returned false. */
+    void recordEndOfResult() {
+      if (moveCount != 1 || !isUnread || !query.shape().isLookup() || protectsReads) {
+        return;
+      }
+      RowKey key = new RowKey(query.formatTable(), query.formatKey());
+      Set<String> columns = normalizeNames(query.shape().columns());
+      synchronized (LostUpdateCheck.this) {
+        if (position.rollbackCount() != rollbackCount || key.values().isEmpty()) {
+          return;
+        }
+        absentRows.put(key, new AbsentRow(columns, position.writeCount(), readRowCount));
+        readRowCount++;
+        if (absentRows.size() > MAX_ROW_COUNT) {
+          absentRows.remove(absentRows.keySet().iterator().next());
         }
       }
     }
@@ -186,14 +232,16 @@ final class LostUpdateCheck {
 
   void setIsolation(int isolation) {
     skipsLockedRows = resource.database().dialect.skipsLockedRows(isolation);
+    protectsReads = resource.database().dialect.protectsReads(isolation);
   }
 
   synchronized Position getPosition() {
     return new Position(writeCount, rollbackCount);
   }
 
-  Recorder createRecorder(BoundStatement query, Position position) {
-    return new Recorder(query, position);
+  Recorder createRecorder(
+      BoundStatement query, Position position, boolean isLocking, boolean isUnread) {
+    return new Recorder(query, position, isLocking, isUnread);
   }
 
   /** Follows a statement that may have written. */
@@ -222,21 +270,31 @@ final class LostUpdateCheck {
   synchronized void forgetRows(long savepointRowCount) {
     rollbackCount++;
     rows.removeIf(row -> row.index >= savepointRowCount);
+    absentRows.values().removeIf(row -> row.index >= savepointRowCount);
   }
 
   /**
    * Precedes the execution of {@code sql} on the branch's connection.
    *
    * @param executions its recognized ones, of which a batch has several
+   * @return what must follow the execution, or null if it upserts no row that was absent
    */
-  void checkExecution(
+  @Nullable AbsentRowCheck checkExecution(
       Connection connection, String sql, StatementEffects effects, List<BoundStatement> executions)
       throws SQLException {
     Map<KeyColumns, Set<Map<String, String>>> readKeysByColumns = new HashMap<>(0);
-    for (BoundStatement execution : executions) {
+    List<AbsentRowCheck.Candidate> candidates = new ArrayList<>(0);
+    for (int index = 0; index < executions.size(); index++) {
+      BoundStatement execution = executions.get(index);
       Upsert upsert = execution.shape().upsert();
       if (upsert != null) {
-        checkUpsert(connection, execution, upsert, readKeysByColumns);
+        for (BoundStatement update :
+            checkUpsert(connection, execution, upsert, readKeysByColumns)) {
+          AbsentRow row = takeAbsentRow(update);
+          if (row != null) {
+            candidates.add(new AbsentRowCheck.Candidate(update, index, row.writeCount()));
+          }
+        }
       } else if (execution.shape().isUpdate()) {
         if (!effects.callsUnknownCode()) {
           checkRowsByPrimaryKey(connection, execution);
@@ -244,34 +302,157 @@ final class LostUpdateCheck {
         checkUpdate(connection, execution);
       }
     }
+    AbsentRowCheck absentRowCheck =
+        candidates.isEmpty()
+            ? null
+            : new AbsentRowCheck(
+                this, resource.database().dialect, connection, executions, candidates);
+    if (absentRowCheck != null && skipsLockedRows) {
+      absentRowCheck.checkWithLocks();
+      absentRowCheck = null;
+    } else if (absentRowCheck != null) {
+      absentRowCheck.recordUpdatedRowCount();
+    }
     synchronized (this) {
       if (effects.access().mayWrite()) {
         writeScope = StatementScope.createScope(sql, executions);
+        hasCalledUnknownCode |= effects.access() == StatementEffects.Access.UNKNOWN;
       }
       if (effects.changesSession()) {
         rows.clear();
-      } else if (!rows.isEmpty()
+        absentRows.clear();
+      } else if (!(rows.isEmpty() && absentRows.isEmpty())
           && effects.access() != StatementEffects.Access.READ
           && effects.access() != StatementEffects.Access.WRITE
           && StatementScope.hasLockClause(sql)) {
-        forgetLockedValues(StatementScope.createScope(sql, executions));
+        boolean locksOtherValues =
+            !executions.isEmpty() && executions.get(0).shape().locksOtherValues();
+        forgetLockedValues(
+            StatementScope.createScope(sql, executions),
+            locksOtherValues ? executions.get(0).formatTable() : "");
       }
     }
+    return absentRowCheck;
   }
 
-  /** The application gets the current values from {@code query}, and they cannot change again. */
-  private void forgetLockedValues(StatementScope query) {
-    for (Row row : rows) {
-      Map<String, String> rowKey = new HashMap<>(row.key);
-      row.values.forEach(rowKey::putIfAbsent);
-      row.values.keySet().removeIf(column -> query.mayReturnValue(row.table, rowKey, column));
+  /** Precedes {@link #checkExecution} of a statement that may call a routine. */
+  void checkRoutineCall(
+      Connection connection,
+      String sql,
+      Map<Integer, DriverCall> parameters,
+      Map<String, DriverCall> settings)
+      throws SQLException {
+    RoutineCall call = canCheckRoutine() ? RoutineCall.parseCall(sql) : null;
+    if (call == null) {
+      return;
+    }
+    PreparedDatabase database = resource.database();
+    BoundStatement write =
+        call.bindFirstWrite(
+            database.routineDefinitions.getDefinition(database.dialect, connection, call, settings),
+            parameters,
+            settings);
+    if (write == null) {
+      return;
+    }
+    Upsert upsert = write.shape().upsert();
+    if (upsert == null && hasReadRow(write, Set.of()) && selectsByUniqueKey(connection, write)) {
+      // Its key is bound as text, because the routine would convert the argument's type.
+      upsert = Upsert.createFromUpdate(write.shape());
+    }
+    if (upsert != null) {
+      var unused = checkUpsert(connection, write, upsert, new HashMap<>());
     }
   }
 
   /**
-   * {@code readKeysByColumns} caches {@link #listReadKeys} for all rows of a statement or batch.
+   * Returns false if no row was read, or if routines may have changed a value before a read and
+   * restored it afterwards, which {@link #mayHaveRevertedOwnWrite} does not detect.
    */
-  private void checkUpsert(
+  private synchronized boolean canCheckRoutine() {
+    return !rows.isEmpty()
+        && !(hasCalledUnknownCode
+            && rows.stream().anyMatch(row -> row.writeCount > 0 && row.writeCount < writeCount));
+  }
+
+  private boolean selectsByUniqueKey(Connection connection, BoundStatement update)
+      throws SQLException {
+    Set<String> keyNames = update.formatKey().keySet();
+    return getTableDefinition(connection, update).uniqueKeys().stream()
+        .anyMatch(key -> keyNames.containsAll(normalizeNames(key)));
+  }
+
+  private Upsert.TableDefinition getTableDefinition(Connection connection, BoundStatement write)
+      throws SQLException {
+    PreparedDatabase database = resource.database();
+    Upsert.TableDefinition definition = database.definitionsByTable.get(write.formatTable());
+    if (definition == null) {
+      definition = database.dialect.loadTableDefinition(connection, write.shape().table());
+      database.definitionsByTable.put(write.formatTable(), definition);
+    }
+    return definition;
+  }
+
+  /** Returns null unless the branch has queried a column that {@code update} replaces. */
+  private synchronized @Nullable AbsentRow takeAbsentRow(BoundStatement update) {
+    if (absentRows.isEmpty()) {
+      return null;
+    }
+    Map<String, String> key = update.formatKey();
+    AbsentRow row = absentRows.remove(new RowKey(update.formatTable(), key));
+    return row != null
+            && normalizeNames(update.shape().columns()).stream()
+                .filter(column -> !key.containsKey(column))
+                .anyMatch(column -> row.columns().contains(column) || row.columns().contains("*"))
+        ? row
+        : null;
+  }
+
+  /**
+   * Refuses {@code update} if its row is committed, although a query did not find it after {@code
+   * readWriteCount} writes of the branch. It borrows a second connection.
+   */
+  void checkRowIsUncommitted(BoundStatement update, int readWriteCount) throws SQLException {
+    if (!mayHaveRemovedRow(update, readWriteCount)
+        && readCommittedValues(update, List.of("1")) != null) {
+      throw BranchErrors.createConflict(
+          "it would overwrite a row of %s that another transaction has inserted since this one queried its key. In prepared mode, a lock of the application does not prevent that"
+              .formatted(update.shape().table()));
+    }
+  }
+
+  /** A row that the branch itself has removed is absent for it, and committed for others. */
+  private synchronized boolean mayHaveRemovedRow(BoundStatement update, int readWriteCount) {
+    String table = update.formatTable();
+    Map<String, String> key = update.formatKey();
+    return isExposed
+        || (readWriteCount > 0 && writeCount > writes.size())
+        || writes.stream()
+            .skip(writeCount - readWriteCount)
+            .anyMatch(write -> write.mayRemoveRow(table, key));
+  }
+
+  /**
+   * The application gets the current values from {@code query}, and they cannot change again,
+   * except in {@code unlockedTable}.
+   */
+  private void forgetLockedValues(StatementScope query, String unlockedTable) {
+    for (Row row : rows) {
+      if (row.table.equals(unlockedTable)) {
+        continue;
+      }
+      Map<String, String> rowKey = new HashMap<>(row.key);
+      row.values.forEach(rowKey::putIfAbsent);
+      row.values.keySet().removeIf(column -> query.mayReturnValue(row.table, rowKey, column));
+    }
+    absentRows.keySet().removeIf(key -> query.mayAccessRow(key.table(), key.values()));
+  }
+
+  /**
+   * {@code readKeysByColumns} caches {@link #listReadKeys} for all rows of a statement or batch.
+   * Returns the equivalent updates of the rows that the branch has not read.
+   */
+  private List<BoundStatement> checkUpsert(
       Connection connection,
       BoundStatement execution,
       Upsert upsert,
@@ -281,14 +462,11 @@ final class LostUpdateCheck {
     if (readKeysByColumns
         .computeIfAbsent(new KeyColumns(table, Set.of()), this::listReadKeys)
         .isEmpty()) {
-      return;
+      return List.of();
     }
     PreparedDatabase database = resource.database();
-    Upsert.TableDefinition definition = database.definitionsByTable.get(table);
-    if (definition == null) {
-      definition = database.dialect.loadTableDefinition(connection, execution.shape().table());
-      database.definitionsByTable.put(table, definition);
-    }
+    Upsert.TableDefinition definition = getTableDefinition(connection, execution);
+    List<BoundStatement> unreadUpdates = new ArrayList<>();
     for (BoundStatement update :
         execution.splitUpsert(upsert, definition, database.dialect.needsUntypedStrings())) {
       Map<String, String> key = update.formatKey();
@@ -296,11 +474,17 @@ final class LostUpdateCheck {
           .computeIfAbsent(new KeyColumns(table, key.keySet()), this::listReadKeys)
           .contains(key)) {
         checkUpdate(connection, update);
+      } else {
+        unreadUpdates.add(update);
       }
     }
+    return List.copyOf(unreadUpdates);
   }
 
-  /** Returns the values that each read row of the table has for {@code columns}. */
+  /**
+   * Returns the values that each read row of the table has for {@code columns}. An absent row has
+   * none.
+   */
   private synchronized Set<Map<String, String>> listReadKeys(KeyColumns columns) {
     Set<Map<String, String>> keys = new HashSet<>();
     for (Row row : rows) {
@@ -310,6 +494,9 @@ final class LostUpdateCheck {
         key.keySet().retainAll(columns.names());
         keys.add(key);
       }
+    }
+    if (absentRows.keySet().stream().anyMatch(key -> key.table().equals(columns.table()))) {
+      keys.add(Map.of());
     }
     return keys;
   }

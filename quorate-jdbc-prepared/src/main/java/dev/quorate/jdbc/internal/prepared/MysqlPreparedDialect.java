@@ -255,6 +255,41 @@ final class MysqlPreparedDialect implements PreparedDialect {
             .toList());
   }
 
+  /** It follows a query, which has taken the branch's snapshot. */
+  @Override
+  public RoutineCall.Definition loadRoutineDefinition(Connection connection, RoutineCall call)
+      throws SQLException {
+    String sql =
+        """
+        SELECT r.routine_definition, p.parameter_name, p.parameter_mode
+        FROM information_schema.routines r LEFT JOIN information_schema.parameters p
+          ON p.specific_schema = DATABASE() AND p.specific_name = r.routine_name
+          AND p.routine_type = 'PROCEDURE'
+        WHERE r.routine_schema = DATABASE() AND r.routine_name = ? AND r.routine_type = 'PROCEDURE'
+          AND r.routine_definition IS NOT NULL
+          AND (r.security_type = 'INVOKER' OR r.definer = CURRENT_USER())
+        ORDER BY p.ordinal_position
+        """;
+    if (!call.schema().isEmpty() && !call.schema().equalsIgnoreCase(connection.getCatalog())) {
+      return RoutineCall.Definition.UNKNOWN;
+    }
+    // The name is empty for an output parameter, and in the only row of a routine without any.
+    List<Map.Entry<String, String>> rows =
+        Queries.queryRows(
+            connection,
+            sql,
+            row ->
+                Map.entry(
+                    row.getString(1),
+                    String.valueOf(row.getString(3)).startsWith("IN") ? row.getString(2) : ""),
+            call.name());
+    return rows.isEmpty()
+        ? RoutineCall.Definition.UNKNOWN
+        : new RoutineCall.Definition(
+            rows.get(0).getKey(),
+            rows.stream().map(Map.Entry::getValue).takeWhile(name -> !name.isEmpty()).toList());
+  }
+
   @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ false);

@@ -359,6 +359,48 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
             .toList());
   }
 
+  /** Unlike {@code pg_partition_tree}, {@code pg_inherits} locks no partition. */
+  @Override
+  public long countUpdatedRows(Connection connection, String tableSql) throws SQLException {
+    String sql =
+        """
+        WITH RECURSIVE part (id) AS (
+          SELECT CAST(pg_catalog.to_regclass(?) AS oid)
+          UNION ALL SELECT pg_catalog.unnest(
+            ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = id)) FROM part)
+        SELECT pg_catalog.sum(pg_catalog.pg_stat_get_xact_tuples_updated(id)) FROM part
+        """;
+    return Queries.queryRows(connection, sql, row -> row.getLong(1), tableSql).get(0);
+  }
+
+  @Override
+  public RoutineCall.Definition loadRoutineDefinition(Connection connection, RoutineCall call)
+      throws SQLException {
+    String sql =
+        """
+        SELECT CASE WHEN NOT prosecdef AND proconfig IS NULL AND lanname IN ('sql', 'plpgsql')
+            THEN prosrc ELSE '' END,
+          pg_catalog.array_to_string(ARRAY(
+            SELECT COALESCE(proargnames[number], '') FROM pg_catalog.generate_series(1, pronargs) AS number
+            WHERE proargmodes IS NULL OR CAST(proargmodes[1:number] AS text[]) <@ '{i,b}'
+            ORDER BY number), pg_catalog.chr(10))
+        FROM pg_catalog.pg_proc JOIN pg_catalog.pg_language ON pg_language.oid = prolang
+        JOIN pg_catalog.pg_namespace ON pg_namespace.oid = pronamespace
+        WHERE proname = CAST(? AS name) AND CASE CAST(? AS text)
+          WHEN '' THEN pg_catalog.pg_function_is_visible(pg_proc.oid) WHEN nspname THEN true END
+        """;
+    List<RoutineCall.Definition> definitions =
+        Queries.queryRows(
+            connection,
+            sql,
+            row ->
+                new RoutineCall.Definition(
+                    row.getString(1), List.of(row.getString(2).split("\n", -1))),
+            call.name(),
+            call.schema());
+    return definitions.size() == 1 ? definitions.get(0) : RoutineCall.Definition.UNKNOWN;
+  }
+
   @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ true);

@@ -41,6 +41,7 @@ public final class PreparedDatabase {
   final ResourceTable resourceTable;
   final RecoveredBranches recoveredBranches;
   final EngineCheck engineCheck = new EngineCheck();
+  final RoutineDefinitions routineDefinitions = new RoutineDefinitions();
   final BranchLimit branchLimit;
   final DatabaseGuard guard;
   final boolean isAutoCommitDefault;

@@ -150,6 +150,18 @@ interface PreparedDialect {
   Upsert.TableDefinition loadTableDefinition(Connection connection, String tableSql)
       throws SQLException;
 
+  /** Returns a counter of the session's updates of a table's rows, or -1 if the server has none. */
+  default long countUpdatedRows(Connection connection, String tableSql) throws SQLException {
+    return -1;
+  }
+
+  /**
+   * Returns {@link RoutineCall.Definition#UNKNOWN} if the routine is overloaded or invisible, or
+   * runs with other privileges or another schema than its caller.
+   */
+  RoutineCall.Definition loadRoutineDefinition(Connection connection, RoutineCall call)
+      throws SQLException;
+
   StatementEffects scanSql(String sql);
 
   /** Returns false if each of {@code names} is no function, or one that cannot write a table. */

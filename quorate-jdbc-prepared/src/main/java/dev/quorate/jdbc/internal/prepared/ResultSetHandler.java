@@ -62,6 +62,13 @@ final class ResultSetHandler implements InvocationHandler {
       case "insertRow", "updateRow", "deleteRow" ->
           connection.executeStatement(
               target, StatementEffects.WRITE, null, () -> call.invokeOn(rows));
+      case "next" -> {
+        Object hasRow = target.callDriver(call, rows);
+        if (recorder != null && Boolean.FALSE.equals(hasRow)) {
+          recorder.recordEndOfResult();
+        }
+        yield hasRow;
+      }
       default ->
           wrapResult(connection, target, statementProxy, target.callDriver(call, rows), null);
     };

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *     unless they are its whole condition
  * @param source null for a query, and if a second evaluation could select other rows
  * @param upsert null unless it is one. It then has no {@code columns} and no {@code conditions}
+ * @param isLookup whether an empty result of this query proves that no row meets {@code conditions}
+ * @param locksOtherValues whether this query's lock clause does not protect the values of {@code
+ *     table}
  */
 record RowStatement(
     boolean isUpdate,
@@ -30,7 +34,9 @@ record RowStatement(
     List<String> columns,
     Map<String, Constant> conditions,
     @Nullable Source source,
-    @Nullable Upsert upsert) {
+    @Nullable Upsert upsert,
+    boolean isLookup,
+    boolean locksOtherValues) {
 
   /**
    * The table and the alias of an update, its condition, and the indexes of the latter's
@@ -46,7 +52,7 @@ record RowStatement(
 
   private static final Pattern START =
       Pattern.compile(
-          "(?is)\\s*+(?:/\\*|SELECT\\b|UPDATE\\b|REPLACE\\b|INSERT\\b.*?\\b(?:DO|KEY)\\s++UPDATE\\b)");
+          "(?is)\\s*+(?:/\\*|SELECT\\b|UPDATE\\b|REPLACE\\b|MERGE\\b|INSERT\\b.*?\\b(?:DO|KEY)\\s++UPDATE\\b)");
 
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -81,6 +87,13 @@ record RowStatement(
 
   private static final Set<String> LOCK_CLAUSE_STARTS =
       Set.of("for update", "for share", "for no", "for key", "lock in");
+
+  /** The clauses after a condition that cannot remove the first row of a result. */
+  private static final Pattern LOOKUP_SUFFIX =
+      Pattern.compile(
+          "(?:limit (?:\\?|[1-9]\\d*+) |fetch (?:first|next) (?:\\? |[1-9]\\d*+ )?rows? only )?"
+              + "(?:for (?:no key )?(?:update|share) (?:of \\S++ )?(?:nowait )?)?");
+
   private static final Set<String> JOIN_STARTS = Set.of("join", "left", "inner", "cross");
 
   /** With these, a column's value need not be that of a current row. */
@@ -112,15 +125,45 @@ record RowStatement(
       case "select" -> parser.parseQuery();
       case "update" -> parser.parseUpdate();
       case "insert", "replace" -> parser.parseUpsert();
+      case "merge" -> parser.parseMerge();
       default -> null;
     };
+  }
+
+  /** Omits comments. */
+  static List<String> splitTokens(String sql) {
+    return TOKEN
+        .matcher(sql)
+        .results()
+        .map(MatchResult::group)
+        .filter(token -> !token.startsWith("/*") && !token.startsWith("--"))
+        .toList();
   }
 
   /** Returns an update whose whole condition is {@code conditions}. */
   static RowStatement createUpdate(
       String table, List<String> columns, Map<String, Constant> conditions) {
     return new RowStatement(
-        /* isUpdate= */ true, table, columns, conditions, /* source= */ null, /* upsert= */ null);
+        /* isUpdate= */ true,
+        table,
+        columns,
+        conditions,
+        /* source= */ null,
+        /* upsert= */ null,
+        /* isLookup= */ false,
+        /* locksOtherValues= */ false);
+  }
+
+  static RowStatement createUpsert(String table, Upsert upsert) {
+    return new RowStatement(
+        /* isUpdate= */ true,
+        table,
+        List.of(),
+        Map.of(),
+        /* source= */ null,
+        upsert,
+        /* isLookup= */ false,
+        /* locksOtherValues= */ false);
   }
 
   /** Returns the form in which two spellings of a name are equal. */
@@ -172,14 +215,49 @@ record RowStatement(
         endIndex = findToken(keyword, whereIndex, endIndex);
       }
       Map<String, Constant> conditions = new LinkedHashMap<>();
-      collectEqualities(whereIndex + 1, endIndex, qualifier, isAlone, conditions);
+      boolean isComplete =
+          collectEqualities(whereIndex + 1, endIndex, qualifier, isAlone, conditions);
+      StringBuilder suffix = new StringBuilder();
+      for (int index = endIndex; index < tokens.size(); index++) {
+        suffix.append(getKeyword(index)).append(' ');
+      }
+      // A second equality of one column replaces the first in conditions.
+      boolean isLookup =
+          isComplete
+              && isAlone
+              && conditions.size() == Collections.frequency(tokens, "=")
+              && !columns.contains("")
+              && LOOKUP_SUFFIX.matcher(suffix).matches();
       return new RowStatement(
           /* isUpdate= */ false,
           String.join("", tokens.subList(fromIndex + 1, tableEnd)),
           columns,
           conditions,
           /* source= */ null,
-          /* upsert= */ null);
+          /* upsert= */ null,
+          isLookup,
+          locksOtherValues(tableEnd, qualifier));
+    }
+
+    /** {@code FOR KEY SHARE} protects only keys, and a clause with {@code OF} only those tables. */
+    private boolean locksOtherValues(int tableEnd, String qualifier) {
+      int forIndex = findToken("for", tableEnd, tokens.size());
+      if (forIndex == tokens.size()) {
+        return false;
+      }
+      List<String> names = tokens.stream().map(RowStatement::normalizeName).toList();
+      int ofIndex = findToken("of", forIndex, tokens.size());
+      long tableCount =
+          IntStream.range(0, names.size())
+              .filter(index -> names.get(index).equals(names.get(tableEnd - 1)))
+              .filter(index -> !getKeyword(index + 1).equals("."))
+              .count();
+      String alias = qualifier.substring(qualifier.lastIndexOf('.') + 1);
+      return Collections.frequency(names, "for") == 1
+          && (getKeyword(forIndex + 1).equals("key")
+              || (ofIndex < tokens.size()
+                  && tableCount == 1
+                  && !names.subList(ofIndex, names.size()).contains(alias)));
     }
 
     /** Has no columns if it adds to one or compares a version, which the database protects. */
@@ -232,7 +310,9 @@ record RowStatement(
           columns,
           conditions,
           parseSource(setIndex, whereIndex, clauseEnd),
-          /* upsert= */ null);
+          /* upsert= */ null,
+          /* isLookup= */ false,
+          /* locksOtherValues= */ false);
     }
 
     /**
@@ -259,24 +339,127 @@ record RowStatement(
       List<String> conflictKey = List.of();
       Map<String, String> sourcesByColumn = Map.of();
       if (hasKeywords(index, "on", "duplicate", "key", "update")) {
-        sourcesByColumn = parseConflictAssignments(index + 4, rowAlias, conflictKey);
+        sourcesByColumn = parseConflictAssignments(index + 4, tokens.size(), rowAlias, conflictKey);
       } else if (hasKeywords(index, "on", "conflict")) {
         conflictKey = parseNameList(index + 2);
         index += 2 * conflictKey.size() + 3;
         index += hasKeywords(index - 1, "on", "constraint") ? 2 : 0;
         if (hasKeywords(index, "do", "update", "set")) {
-          sourcesByColumn = parseConflictAssignments(index + 3, rowAlias, conflictKey);
+          sourcesByColumn =
+              parseConflictAssignments(index + 3, tokens.size(), rowAlias, conflictKey);
         }
       }
       return sourcesByColumn.isEmpty() && !getKeyword(0).equals("replace")
           ? null
-          : new RowStatement(
-              /* isUpdate= */ true,
+          : createUpsert(
               String.join("", tokens.subList(2, tableEnd)),
-              List.of(),
-              Map.of(),
-              /* source= */ null,
               new Upsert(insertedColumns, rows, conflictKey, sourcesByColumn));
+    }
+
+    /**
+     * Returns the equivalent upsert, or null unless the source has only constant rows, the join has
+     * only equalities, and each matched row is updated or deleted.
+     */
+    @Nullable RowStatement parseMerge() {
+      int tableEnd = findTableEnd(2);
+      int usingIndex = findToken("using", 2, tokens.size());
+      if (tableEnd < 0
+          || getKeyword(2).equals("only")
+          || !hasKeywords(usingIndex, "using", "(")
+          || text.contains("??")) {
+        return null;
+      }
+      int sourceEnd = findClosingIndex(usingIndex + 1);
+      int aliasIndex = getKeyword(sourceEnd + 1).equals("as") ? sourceEnd + 2 : sourceEnd + 1;
+      List<String> sourceColumns = new ArrayList<>(parseNameList(aliasIndex + 1));
+      List<Map<Integer, Constant>> sourceRows = new ArrayList<>();
+      if (getKeyword(usingIndex + 2).equals("select") && sourceColumns.isEmpty()) {
+        collectSelectedRow(usingIndex + 3, sourceEnd, sourceColumns, sourceRows);
+      } else if (!getKeyword(usingIndex + 2).equals("values")
+          || collectInsertedRows(usingIndex + 2, sourceRows) != sourceEnd) {
+        return null;
+      }
+      String rowAlias = normalizeName(getKeyword(aliasIndex));
+      int onIndex = findToken("on", aliasIndex, tokens.size());
+      int whenIndex = findToken("when", onIndex, tokens.size());
+      String qualifier = joinNames(usingIndex == tableEnd ? 2 : usingIndex - 1, usingIndex);
+      Map<String, String> sourcesByKey = new LinkedHashMap<>();
+      Map<String, Constant> constantsByKey = new LinkedHashMap<>();
+      int conditionStart = isEnclosed(onIndex + 1, whenIndex) ? onIndex + 2 : onIndex + 1;
+      int conditionEnd = isEnclosed(onIndex + 1, whenIndex) ? whenIndex - 1 : whenIndex;
+      for (int index = conditionStart; index < conditionEnd; ) {
+        int termEnd = findToken("and", index, conditionEnd);
+        int equalsIndex = findToken("=", index, termEnd);
+        boolean isSourceFirst = equalsIndex == index + 3 && isInsertedValue(index + 2, rowAlias);
+        int sourceIndex = isSourceFirst ? index + 2 : equalsIndex + 3;
+        int nameIndex =
+            findColumn(isSourceFirst ? equalsIndex + 1 : index, qualifier, /* isAlone= */ true);
+        if (isName(nameIndex)
+            && nameIndex == (isSourceFirst ? termEnd : equalsIndex) - 1
+            && (isSourceFirst
+                || (sourceIndex == termEnd - 1 && isInsertedValue(sourceIndex, rowAlias)))) {
+          sourcesByKey.put(tokens.get(nameIndex), tokens.get(sourceIndex));
+        } else if (!collectEqualities(
+            index, termEnd, qualifier, /* isAlone= */ true, constantsByKey)) {
+          return null;
+        }
+        index = termEnd + 1;
+      }
+      int setIndex = findMatchedUpdate(whenIndex);
+      List<String> key = new ArrayList<>(sourcesByKey.keySet());
+      key.addAll(constantsByKey.keySet());
+      Map<String, String> sourcesByColumn =
+          setIndex < 0 || key.isEmpty()
+              ? Map.of()
+              : parseConflictAssignments(
+                  setIndex + 1, findToken("when", setIndex, tokens.size()), rowAlias, key);
+      return sourcesByColumn.isEmpty()
+          ? null
+          : createUpsert(
+              String.join("", tokens.subList(2, tableEnd)),
+              new Upsert(sourceColumns, sourceRows, List.of(), sourcesByColumn)
+                  .replaceKey(sourcesByKey, constantsByKey));
+    }
+
+    /** Returns the index of the {@code SET} that follows {@code WHEN MATCHED THEN}, or -1. */
+    private int findMatchedUpdate(int firstWhenIndex) {
+      for (int index = firstWhenIndex; index < tokens.size(); ) {
+        int endIndex = findToken("when", index + 1, tokens.size());
+        if (hasKeywords(index, "when", "matched", "then", "update", "set")) {
+          return index + 4;
+        } else if (!hasKeywords(index, "when", "not", "matched")
+            && !(hasKeywords(index, "when", "matched", "and")
+                && hasKeywords(endIndex - 2, "then", "delete"))) {
+          return -1;
+        }
+        index = endIndex;
+      }
+      return -1;
+    }
+
+    /** Adds the row of a select list, unless a clause follows it. */
+    private void collectSelectedRow(
+        int startIndex, int endIndex, List<String> columns, List<Map<Integer, Constant>> rows) {
+      for (String keyword : List.of("from", "where", "having", "limit", "offset", "fetch")) {
+        if (findToken(keyword, startIndex, endIndex) < endIndex) {
+          return;
+        }
+      }
+      Map<Integer, Constant> row = new HashMap<>();
+      for (int index = startIndex; index < endIndex; ) {
+        int nameIndex = findToken(",", index, endIndex) - 1;
+        int valueEnd = getKeyword(nameIndex - 1).equals("as") ? nameIndex - 1 : nameIndex;
+        int constantIndex = findKeyConstant(index, valueEnd);
+        if (constantIndex >= 0) {
+          int parameterCount = Collections.frequency(tokens.subList(0, index), "?");
+          row.put(columns.size(), new Constant(tokens.get(constantIndex), parameterCount + 1));
+        } else if (isReplacement(index, valueEnd)) {
+          row.put(columns.size(), Constant.OPAQUE);
+        }
+        columns.add(tokens.get(nameIndex));
+        index = nameIndex + 2;
+      }
+      rows.add(row);
     }
 
     /**
@@ -308,8 +491,8 @@ record RowStatement(
 
     /** Returns {@link Upsert#sourcesByColumn}, or nothing if it adds or compares a version. */
     private Map<String, String> parseConflictAssignments(
-        int startIndex, String rowAlias, List<String> conflictKey) {
-      int clauseEnd = findToken("returning", startIndex, tokens.size());
+        int startIndex, int maxEndIndex, String rowAlias, List<String> conflictKey) {
+      int clauseEnd = findToken("returning", startIndex, maxEndIndex);
       int whereIndex = findToken("where", startIndex, clauseEnd);
       Map<String, Integer> mentionCounts = new HashMap<>();
       for (int index = startIndex; index < clauseEnd; index++) {
@@ -373,7 +556,8 @@ record RowStatement(
 
     /** Returns the index of the range's constant, which may have a cast to a key's type, or -1. */
     private int findKeyConstant(int startIndex, int endIndex) {
-      if (endIndex == startIndex + 6
+      boolean hasLength = hasKeywords(startIndex + 4, "varchar", "(");
+      if (endIndex == startIndex + (hasLength ? 9 : 6)
           && hasKeywords(startIndex, "cast", "(")
           && isConstant(startIndex + 2)
           && KEY_TYPES.contains(getKeyword(startIndex + 4))) {

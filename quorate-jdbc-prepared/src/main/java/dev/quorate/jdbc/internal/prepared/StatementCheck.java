@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.prepared;
 
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,12 @@ final class StatementCheck {
   private final List<BoundStatement> batch = new ArrayList<>(0);
   private @Nullable BoundStatement lastQuery;
   private LostUpdateCheck.@Nullable Position lastPosition;
+
+  /** Whether {@link #lastQuery} has locked its rows, whose values are then not recorded. */
+  private boolean isLocking;
+
+  /** Whether the application has obtained the result of {@link #lastQuery}. */
+  private boolean isResultObtained;
 
   StatementCheck(BranchTarget branch, LogicalConnection connection, String preparedSql) {
     this.branch = branch;
@@ -40,10 +47,9 @@ final class StatementCheck {
     }
   }
 
-  /**
-   * Precedes the driver's part of {@code execution}, once its local transaction has the session.
-   */
-  void checkExecution(DriverCall execution, String sql, StatementEffects effects)
+  /** Runs the driver's part of {@code execution}, once its local transaction has the session. */
+  @Nullable Object runExecution(
+      Statement statement, DriverCall execution, String sql, StatementEffects effects)
       throws SQLException {
     List<BoundStatement> executions = List.of();
     if (execution.method().getName().endsWith("Batch")) {
@@ -51,11 +57,27 @@ final class StatementCheck {
       batch.clear();
     } else if (effects.access() != StatementEffects.Access.UNKNOWN) {
       executions = bindStatement(execution);
+    } else if (!effects.readsDiagnostics()) {
+      branch.checkRoutineCall(sql, parameters, connection.getSettings());
     }
-    boolean isQuery = effects.access() == StatementEffects.Access.READ && !executions.isEmpty();
+    boolean isQuery = !effects.access().mayWrite() && !executions.isEmpty();
+    isLocking =
+        isQuery
+            && effects.access() != StatementEffects.Access.READ
+            && !executions.get(0).shape().locksOtherValues();
+    isResultObtained = false;
     lastQuery = isQuery ? executions.get(0) : null;
     lastPosition = branch.lostUpdates.getPosition();
-    branch.checkLostUpdates(sql, effects, executions);
+    AbsentRowCheck absentRows = branch.checkLostUpdates(sql, effects, executions);
+    recordSettingChanges(effects);
+    Object result = execution.invokeOn(statement);
+    if (absentRows != null) {
+      absentRows.checkResult(statement, result);
+    }
+    return result;
+  }
+
+  private void recordSettingChanges(StatementEffects effects) throws SQLException {
     if (effects.readsDiagnostics()) {
       return; // Copying a value would replace them.
     }
@@ -68,10 +90,12 @@ final class StatementCheck {
   }
 
   /** Returns null unless the latest execution was a recognized query. */
-  LostUpdateCheck.@Nullable Recorder createRecorder() {
+  LostUpdateCheck.@Nullable Recorder createRecorder(DriverCall getter) {
+    boolean isUnread = !isResultObtained && !getter.method().getName().equals("getGeneratedKeys");
+    isResultObtained = true;
     return lastQuery == null || lastPosition == null
         ? null
-        : branch.lostUpdates.createRecorder(lastQuery, lastPosition);
+        : branch.lostUpdates.createRecorder(lastQuery, lastPosition, isLocking, isUnread);
   }
 
   private List<BoundStatement> bindStatement(DriverCall call) {

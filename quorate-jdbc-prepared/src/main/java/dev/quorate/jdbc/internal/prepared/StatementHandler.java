@@ -55,7 +55,7 @@ final class StatementHandler implements InvocationHandler {
         target,
         (Statement) self,
         result,
-        check != null && result instanceof ResultSet ? check.createRecorder() : null);
+        check != null && result instanceof ResultSet ? check.createRecorder(call) : null);
   }
 
   @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
@@ -110,12 +110,10 @@ final class StatementHandler implements InvocationHandler {
         sql,
         effects,
         statement,
-        () -> {
-          if (check != null) {
-            check.checkExecution(call, sql, effects);
-          }
-          return call.invokeOn(statement);
-        });
+        () ->
+            check == null
+                ? call.invokeOn(statement)
+                : check.runExecution(statement, call, sql, effects));
   }
 
   /** pgJDBC writes a large object when it is bound. */

@@ -19,6 +19,8 @@ record StatementScope(String sql, String table, List<Map<String, String>> keys) 
   private static final int MAX_KEY_COUNT = 100;
   private static final Pattern ROW_REMOVAL = compileWord("delete|replace|truncate|merge");
   private static final Pattern UPDATE = compileWord("update");
+  private static final Pattern INSERT = compileWord("insert");
+  private static final Pattern DELETION = compileWord("delete|truncate");
   private static final Pattern SECOND_TABLE = compileWord("join|select.*\\bselect");
   private static final Pattern WILDCARD =
       Pattern.compile("(?i)(?:\\bselect|\\bdistinct|[.,])\\s*+\\*");
@@ -46,12 +48,26 @@ record StatementScope(String sql, String table, List<Map<String, String>> keys) 
                 || (UPDATE.matcher(sql).find() && containsName(column))));
   }
 
+  /**
+   * Returns whether a write may remove the row with {@code rowKey}, or change that key. Any
+   * deletion may, through a foreign key, and so may a routine or a write whose SQL is unknown.
+   */
+  boolean mayRemoveRow(String rowTable, Map<String, String> rowKey) {
+    if (DELETION.matcher(sql).find()) {
+      return true;
+    }
+    return !INSERT.matcher(sql).find()
+        && (!UPDATE.matcher(sql).find()
+            || rowKey.keySet().stream()
+                .anyMatch(column -> mayChangeValue(rowTable, rowKey, column)));
+  }
+
   /** Returns whether a query may return {@code column} of the row with {@code rowKey}. */
   boolean mayReturnValue(String rowTable, Map<String, String> rowKey, String column) {
     return mayAccessRow(rowTable, rowKey) && (containsName(column) || WILDCARD.matcher(sql).find());
   }
 
-  private boolean mayAccessRow(String rowTable, Map<String, String> rowKey) {
+  boolean mayAccessRow(String rowTable, Map<String, String> rowKey) {
     if (table.equals(rowTable) && !SECOND_TABLE.matcher(sql).find()) {
       return keys.stream().anyMatch(key -> mayMatchKey(key, rowKey));
     }

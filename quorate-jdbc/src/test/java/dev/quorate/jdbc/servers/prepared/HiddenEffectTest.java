@@ -15,6 +15,7 @@ import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -542,7 +543,60 @@ class HiddenEffectTest extends PreparedEngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void routineWithResultCannotWriteOnReadOnlyConnectionOfMysql() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute("CREATE PROCEDURE debit_stock() BEGIN " + DEBIT_SQL + "; SELECT 1; END");
+    for (boolean hasLaterWrite : new boolean[] {false, true}) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              connection.setReadOnly(true);
+              executeSql(connection, "CALL debit_stock()");
+            });
+        assertThatThrownBy(
+                () -> {
+                  if (hasLaterWrite) {
+                    instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+                  }
+                  transaction.commit();
+                })
+            .hasStackTraceContaining("written on a read-only connection");
+      }
+    }
+    assertThat(readQuantities()).containsExactly("10", "20");
+  }
+
+  @Test
+  void readingRoutineOnReadOnlyConnectionOfMysqlKeepsResultAndLaterWrites() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute(
+        "CREATE PROCEDURE list_stock() SELECT SQL_CALC_FOUND_ROWS id FROM stock LIMIT 1");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            for (String write :
+                new String[] {DEBIT_SQL, "UPDATE stock SET quantity = FOUND_ROWS() WHERE id = 2"}) {
+              connection.setReadOnly(true);
+              try (Statement query = connection.createStatement()) {
+                query.setFetchSize(Integer.MIN_VALUE);
+                assertThat(query.executeQuery("SELECT ascii('a') FROM stock").next()).isTrue();
+              }
+              executeSql(connection, "CALL list_stock()");
+              if (write.equals(DEBIT_SQL)) {
+                assertThat(queryString(connection, "SELECT FOUND_ROWS()")).isEqualTo("2");
+              }
+              connection.setReadOnly(false);
+              executeSql(connection, write);
+            }
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).startsWith("9");
+  }
+
+  @Test
   void routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode() throws Exception {
     assumeTrue(engine.isMysql());
     database.execute("CREATE PROCEDURE debit_stock() " + DEBIT_SQL);

@@ -16,9 +16,12 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -33,6 +36,17 @@ class LostUpdateTest extends PreparedEngineTest {
 
   /** Marks the point at which another transaction commits a debit of row 1. */
   private static final String CONCURRENT_DEBIT = "concurrent debit";
+
+  private static final String ABSENT_ROW_QUERY = "SELECT quantity FROM stock WHERE id = 3";
+
+  /** Starts a statement that another transaction runs and commits. */
+  private static final String CONCURRENT_PREFIX = "/* concurrent */ ";
+
+  private static final String CONCURRENT_INSERT =
+      CONCURRENT_PREFIX + "INSERT INTO stock VALUES (3, 5)";
+
+  /** Has no effect, as an alternative to {@link #READ_COMMITTED}. */
+  private static final String DEFAULT_ISOLATION = "SELECT 'default isolation'";
 
   /** Selects that isolation level, as the first entry. */
   private static final String READ_COMMITTED = "read committed";
@@ -185,7 +199,6 @@ class LostUpdateTest extends PreparedEngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void upsertAfterEmptyResultIsRefused() throws Exception {
     GlobalTransaction first = instance.beginTransaction();
     String upsert = "INSERT INTO stock VALUES (3, 1)" + formatConflictClause("id") + "quantity = 1";
@@ -199,11 +212,399 @@ class LostUpdateTest extends PreparedEngineTest {
   }
 
   @Test
+  void eachUpsertAfterEmptyResultIsChecked() throws Exception {
+    for (String isolation : List.of(DEFAULT_ISOLATION, READ_COMMITTED)) {
+      for (String sql : listUpsertsOfAbsentRow()) {
+        String otherInsert = CONCURRENT_INSERT.replace("5", "4");
+        for (String insert :
+            sql.startsWith("REPLACE")
+                ? List.of(otherInsert)
+                : List.of(otherInsert, CONCURRENT_INSERT)) {
+          assertThat(runStatements(isolation, ABSENT_ROW_QUERY, insert, sql))
+              .as("%s, %s, %s", isolation, insert, sql)
+              .hasMessageContaining("another transaction has inserted")
+              .isInstanceOfSatisfying(
+                  SQLException.class,
+                  failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+          assertThat(runStatements(isolation, ABSENT_ROW_QUERY, sql)).as("retry").isNull();
+          database.execute("DELETE FROM stock WHERE id = 3");
+        }
+        assertThat(runStatements(isolation, ABSENT_ROW_QUERY, sql, sql)).as(sql).isNull();
+        database.execute("DELETE FROM stock WHERE id = 3");
+      }
+    }
+  }
+
+  @Test
+  void eachLookupWithEmptyResultIsRecorded() throws Exception {
+    String upsert = formatUpsert(3);
+    for (String query :
+        List.of(
+            "SELECT * FROM stock WHERE id = 3",
+            "SELECT s.id, s.quantity FROM stock s WHERE s.id = 3 LIMIT 1",
+            ABSENT_ROW_QUERY + " FOR UPDATE")) {
+      assertConflict(READ_COMMITTED, query, CONCURRENT_INSERT, DEBIT_SQL, formatUpsert(2), upsert);
+      database.execute("DELETE FROM stock WHERE id = 3");
+    }
+    assertConflict(formatUpsert(2), DEBIT_SQL, ABSENT_ROW_QUERY, CONCURRENT_INSERT, upsert);
+  }
+
+  @Test
+  void upsertAfterEmptyResultOfPartitionedTableIsChecked() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute(
+        "DROP TABLE stock",
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT) PARTITION BY RANGE (id)",
+        "CREATE TABLE stock_default PARTITION OF stock DEFAULT");
+    assertConflict(ABSENT_ROW_QUERY, CONCURRENT_INSERT, formatUpsert(3));
+  }
+
+  /** Each result is empty although the row exists, or the upsert does not depend on it. */
+  @Test
+  void upsertAfterEmptyResultThatLosesNothingCommits() throws Exception {
+    for (String isolation : List.of(DEFAULT_ISOLATION, READ_COMMITTED)) {
+      for (String suffix :
+          List.of(
+              " AND quantity > 99",
+              " AND quantity = 99",
+              " LIMIT 0",
+              " LIMIT 1 OFFSET 1",
+              " GROUP BY quantity HAVING count(*) > 1")) {
+        assertThat(runStatements(isolation, QUERY + suffix, formatUpsert(1))).as(suffix).isNull();
+      }
+      String upsert = formatUpsert(3);
+      for (List<String> statements :
+          List.of(
+              List.of("SELECT quantity FROM stock WHERE id = 2 AND id = 1", formatUpsert(1)),
+              List.of(
+                  "SELECT s.quantity FROM stock s JOIN stock o ON o.id > 9 WHERE s.id = 1",
+                  formatUpsert(1)),
+              List.of("DELETE FROM stock WHERE id = 1", QUERY, formatUpsert(1)),
+              List.of(
+                  "DELETE FROM stock WHERE id = 1",
+                  QUERY,
+                  "INSERT INTO stock VALUES (1, 4)",
+                  formatUpsert(1)),
+              List.of(
+                  "UPDATE stock SET id = 3 WHERE id = 1",
+                  QUERY,
+                  "UPDATE stock SET id = 1 WHERE id = 3",
+                  formatUpsert(1)),
+              List.of(ABSENT_ROW_QUERY, "INSERT INTO stock VALUES (3, 4)", upsert),
+              List.of(
+                  ABSENT_ROW_QUERY, CONCURRENT_INSERT, ABSENT_ROW_QUERY + " FOR UPDATE", upsert),
+              List.of("SELECT id FROM stock WHERE id = 3", CONCURRENT_INSERT, upsert),
+              List.of(
+                  ABSENT_ROW_QUERY, CONCURRENT_INSERT, upsert.replace("quantity = 5", "id = 3")),
+              List.of(ABSENT_ROW_QUERY, CONCURRENT_INSERT, upsert + " + stock.quantity"))) {
+        assertThat(
+                runStatements(
+                    Stream.concat(Stream.of(isolation), statements.stream())
+                        .toArray(String[]::new)))
+            .as("%s %s", isolation, statements)
+            .isNull();
+        database.execute("DELETE FROM stock WHERE id = 3");
+      }
+    }
+  }
+
+  @Test
+  void exhaustedResultIsNoEmptyResult() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            try (Statement query =
+                connection.createStatement(
+                    ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_READ_ONLY)) {
+              query.execute(QUERY);
+              assertThat(query.getResultSet().next()).isTrue();
+              assertThat(query.getResultSet().next()).isFalse();
+              ResultSet rows = query.executeQuery(QUERY);
+              rows.afterLast();
+              assertThat(rows.next()).isFalse();
+            }
+            Queries.executeSql(connection, formatUpsert(1));
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("5", "20");
+  }
+
+  /** A gap lock would block the other branch's insert, and a second connection would time out. */
+  @Test
+  void firstInsertsOfDifferentKeysNeedNoGapLockAndNoSecondConnection() throws Exception {
+    for (int isolation :
+        List.of(Connection.TRANSACTION_READ_COMMITTED, Connection.TRANSACTION_REPEATABLE_READ)) {
+      try (GlobalTransaction first = instance.beginTransaction();
+          GlobalTransaction second = instance.beginTransaction()) {
+        List<String> statements = new CopyOnWriteArrayList<>();
+        instance.preparationListener = statements::add;
+        // The keys are new in each iteration, because the purge of a deleted row creates gap locks.
+        for (int id = 10 * isolation; id < 10 * isolation + 4; id++) {
+          String query = QUERY.replace("1", Integer.toString(id));
+          String upsert = formatUpsert(id);
+          instance.runBound(
+              (id % 2 == 0 ? first : second).getContext(),
+              connection -> {
+                connection.setTransactionIsolation(isolation);
+                readRows(connection, query);
+                Queries.executeSql(connection, upsert);
+                if (engine.isMysql()) {
+                  assertThat(Queries.queryString(connection, "SELECT ROW_COUNT()")).isEqualTo("1");
+                }
+              });
+        }
+        // Only the query of the second connection ends without a lock clause.
+        assertThat(statements).noneMatch(sql -> sql.endsWith(" LIMIT 2"));
+        first.commit();
+        second.commit();
+      }
+    }
+    assertThat(readQuantities()).hasSize(10);
+  }
+
+  @Test
+  void batchAfterEmptyResultIsChecked() throws Exception {
+    String upsert = "INSERT INTO stock VALUES (?, 5)" + formatConflictClause("id") + "quantity = 5";
+    for (boolean hasConflict : List.of(false, true)) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              try (PreparedStatement batch = connection.prepareStatement(upsert)) {
+                for (int id = 1; id <= 4; id++) {
+                  executeWithKey(connection, QUERY.replace("1", "?"), id);
+                  batch.setInt(1, id);
+                  batch.addBatch();
+                }
+                if (hasConflict) {
+                  database.execute("INSERT INTO stock VALUES (3, 4)");
+                  assertThat(catchThrowable(batch::executeBatch))
+                      .hasMessageContaining("another transaction has inserted");
+                } else {
+                  assertThat(batch.executeBatch()).hasSize(4);
+                }
+              }
+            });
+      }
+      waitUntilSettled();
+    }
+  }
+
+  /** InnoDB rewrites the equal row, so the branch cannot distinguish that from an insert. */
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void replaceOfEqualRowAfterEmptyResultIsRefused() throws Exception {
+    assumeTrue(engine.isMysql());
+    assertConflict(ABSENT_ROW_QUERY, CONCURRENT_INSERT, "REPLACE INTO stock VALUES (3, 5)");
+  }
+
+  /** No unique key refuses the second row. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insertAfterEmptyResultIsRefused() throws Exception {
+    assertConflict(
+        "SELECT id FROM stock WHERE quantity = 5",
+        CONCURRENT_INSERT,
+        "INSERT INTO stock VALUES (4, 5)");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void upsertAfterEmptyResultOfOtherQueryIsRefused() throws Exception {
+    assertConflict(
+        "SELECT quantity FROM stock WHERE id IN (3, 4)", CONCURRENT_INSERT, formatUpsert(3));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void updateWithSubqueryIsRefused() throws Exception {
+    assertConflict(QUERY, CONCURRENT_DEBIT, "UPDATE stock SET quantity = 5 WHERE id IN (SELECT 1)");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void upsertOfSelectedRowIsRefused() throws Exception {
+    assertConflict(
+        QUERY, CONCURRENT_DEBIT, formatUpsert(1).replace("VALUES (1, 5)", "SELECT 1, 5"));
+  }
+
+  @Test
+  void eachMergeFormIsChecked() throws Exception {
+    assumeTrue(supportsMerge());
+    for (String sql :
+        List.of(
+            // Hibernate
+            "merge into stock as t using (select cast(1 as integer) id, cast(5 as numeric(9,0)) quantity) as s on (t.id=s.id) when not matched then insert (id, quantity) values (s.id, s.quantity) when matched and s.quantity is null then delete when matched then update set quantity=s.quantity",
+            // jOOQ
+            "merge into \"stock\" using (select 1 as \"one\") as \"dual\" on \"stock\".\"id\" = 1 when matched then update set \"quantity\" = 5 when not matched then insert (\"id\", \"quantity\") values (1, 5)",
+            "MERGE INTO stock t USING (VALUES (5, 9), (5, 1)) s (id, code) ON s.code = t.id WHEN MATCHED THEN UPDATE SET quantity = s.id")) {
+      assertConflict(QUERY, CONCURRENT_DEBIT, sql);
+      assertThat(runStatements(QUERY, sql, sql, QUERY, DEBIT_SQL, sql)).as(sql).isNull();
+      assertThat(readQuantities()).containsExactly("5", "20");
+    }
+    database.execute(
+        "CREATE TABLE account (code VARCHAR(9) PRIMARY KEY, quantity INT)",
+        "INSERT INTO account VALUES ('a', 9)");
+    String query = "SELECT * FROM account";
+    for (String source :
+        List.of(
+            "(VALUES (5, ?)) AS s (quantity, code)",
+            "(SELECT 5 AS quantity, CAST(? AS varchar(9)) code) s")) {
+      String merge =
+          "MERGE INTO account USING %s ON account.code = s.code WHEN MATCHED THEN UPDATE SET quantity = s.quantity"
+              .formatted(source);
+      assertThat(runWithKey("a", query, merge)).isNull();
+      assertThat(runWithKey("a", query, CONCURRENT_DEBIT, merge))
+          .hasMessageContaining("would overwrite a row of account");
+    }
+  }
+
+  @Test
+  void mergeThatLosesNothingCommits() throws Exception {
+    assumeTrue(supportsMerge());
+    String prefix = "MERGE INTO stock t USING (VALUES (1, 5)) s (id, quantity) ON t.id = s.id ";
+    String action = "WHEN MATCHED THEN UPDATE SET quantity = s.quantity";
+    for (String sql :
+        List.of(
+            prefix + action + " + t.quantity",
+            prefix + "WHEN MATCHED THEN UPDATE SET quantity = t.quantity",
+            prefix + "WHEN MATCHED AND t.quantity = 99 THEN UPDATE SET quantity = 5",
+            prefix + "WHEN MATCHED AND t.quantity < 99 THEN DO NOTHING " + action,
+            prefix + "WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.quantity)",
+            prefix + "AND t.quantity = 99 " + action,
+            prefix + "AND t.quantity > 99 " + action,
+            prefix + "+ 1 " + action,
+            prefix.replace("(1, 5)", "(2, 1)") + action,
+            prefix.replace("(1, 5)", "(1, 5) LIMIT 0") + action,
+            "MERGE INTO stock t USING (SELECT 1 id, 5 quantity WHERE false) s ON t.id = s.id "
+                + action,
+            "MERGE INTO stock t USING (SELECT 1 id, 5 quantity) s ON s.id = 1 AND t.id = 2 "
+                + action,
+            "MERGE INTO stock t USING stock s ON t.id = s.id " + action)) {
+      assertThat(runStatements(QUERY, CONCURRENT_DEBIT, sql)).as(sql).isNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void mergeFromTableIsRefused() throws Exception {
+    assumeTrue(supportsMerge());
+    database.execute("CREATE TABLE new_stock AS SELECT 1 AS id, 5 AS quantity");
+    assertConflict(
+        QUERY,
+        CONCURRENT_DEBIT,
+        "MERGE INTO stock t USING new_stock s ON t.id = s.id WHEN MATCHED THEN UPDATE SET quantity = s.quantity");
+  }
+
+  private boolean supportsMerge() throws SQLException {
+    return !engine.isMysql()
+        && database.getConnection().getMetaData().getDatabaseMajorVersion() >= 15;
+  }
+
+  private String formatUpsert(int id) {
+    return "INSERT INTO stock VALUES (%d, 5)%squantity = 5"
+        .formatted(id, formatConflictClause("id"));
+  }
+
+  private List<String> listUpsertsOfAbsentRow() throws SQLException {
+    List<String> upserts = new ArrayList<>(List.of(formatUpsert(3)));
+    if (engine.isMysql()) {
+      upserts.add("REPLACE INTO stock VALUES (3, 5)");
+    } else if (supportsMerge()) {
+      upserts.add(
+          "MERGE INTO stock t USING (VALUES (3, 5)) s (id, quantity) ON t.id = s.id WHEN MATCHED THEN UPDATE SET quantity = s.quantity WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.quantity)");
+    }
+    return upserts;
+  }
+
+  @Test
   void procedureThatReplacesStaleValueIsRefused() throws Exception {
     database.execute(
         "CREATE PROCEDURE set_stock() " + chooseSql("LANGUAGE sql AS '" + UPDATE + "'", UPDATE));
     assertConflict(QUERY, CONCURRENT_DEBIT, "CALL set_stock()");
+  }
+
+  @Test
+  void argumentsOfRoutineAreChecked() throws Exception {
+    createProcedure("set_stock", "UPDATE stock SET quantity = new_quantity WHERE id = stock_id");
+    createProcedure("put_stock", formatUpsert(1).replace("1, 5", "stock_id, new_quantity"));
+    List<String> calls =
+        new ArrayList<>(
+            List.of(
+                "CALL set_stock(5, ?)",
+                "call put_stock(5, ?);",
+                "CALL "
+                    + database.getName()
+                    + ".set_stock(CAST(5 AS %s), ?)".formatted(chooseSql("int", "SIGNED"))));
+    if (engine.isMysql()) {
+      calls.add("{call set_stock(5, ?)}");
+    } else {
+      database.execute(
+          "CREATE FUNCTION store_stock(int, int) RETURNS int LANGUAGE sql AS 'UPDATE stock SET quantity = $2 WHERE id = $1 RETURNING id'");
+      calls.addAll(List.of("SELECT store_stock(?::int, 5)", "SELECT * FROM store_stock(?, 5)"));
+    }
+    for (String call : calls) {
+      for (int id = 1; id <= 2; id++) {
+        int stockId = id;
+        try (GlobalTransaction transaction = instance.beginTransaction()) {
+          instance.runBound(
+              transaction.getContext(),
+              connection -> {
+                readRows(connection, "SELECT * FROM stock");
+                database.execute(DEBIT_SQL);
+                Throwable failure = catchThrowable(() -> executeWithKey(connection, call, stockId));
+                if (stockId == 1) {
+                  assertThat(failure)
+                      .as(call)
+                      .hasMessageContaining("would overwrite a row of stock");
+                } else {
+                  assertThat(failure).as(call).isNull();
+                }
+              });
+          if (id == 2) {
+            transaction.commit();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void procedureThatLosesNothingCommits() throws Exception {
+    List<String> bodies =
+        List.of(
+            "UPDATE stock SET quantity = quantity + new_quantity WHERE id = stock_id",
+            "UPDATE stock SET quantity = new_quantity WHERE id = stock_id + 1",
+            "UPDATE stock SET quantity = new_quantity WHERE id = stock_id AND quantity = 99",
+            "IF new_quantity > 99 THEN " + DEBIT_SQL + "; " + UPDATE + "; END IF",
+            "INSERT INTO stock VALUES (9, new_quantity)");
+    for (int index = 0; index < bodies.size(); index++) {
+      createProcedure("write_stock" + index, bodies.get(index));
+      assertThat(runStatements(QUERY, CONCURRENT_DEBIT, "CALL write_stock" + index + "(5, 1)"))
+          .as(bodies.get(index))
+          .isNull();
+    }
+    createProcedure("set_stock", "UPDATE stock SET quantity = new_quantity WHERE id = stock_id");
+    String call = "CALL set_stock(5, 1)";
+    assertThat(runStatements(QUERY, call, call, QUERY, DEBIT_SQL, call)).isNull();
+    assertThat(runStatements("CALL write_stock0(-1, 1)", QUERY, "CALL write_stock0(1, 1)", call))
+        .as("own writes that restore the committed value")
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void laterStatementOfProcedureIsChecked() throws Exception {
+    createProcedure("set_stock", OTHER_DEBIT_SQL + "; " + UPDATE);
+    assertConflict(QUERY, CONCURRENT_DEBIT, "CALL set_stock(5, 1)");
+  }
+
+  private void createProcedure(String name, String bodySql) throws SQLException {
+    database.execute(
+        "CREATE PROCEDURE %s(new_quantity INT, stock_id INT) ".formatted(name)
+            + chooseSql("LANGUAGE plpgsql AS 'BEGIN %s; END'", "BEGIN %s; END").formatted(bodySql));
   }
 
   @Test
@@ -541,6 +942,28 @@ class LostUpdateTest extends PreparedEngineTest {
     }
   }
 
+  @Test
+  void lockOfOtherTableOrOfKeyDoesNotDisableCheck() throws Exception {
+    database.execute("CREATE TABLE shop (id INT PRIMARY KEY)", "INSERT INTO shop VALUES (1)");
+    String join = "SELECT s.quantity FROM stock s JOIN shop ON shop.id = 1 WHERE s.id = 1";
+    for (String sql :
+        engine.isMysql()
+            ? List.of(join + " FOR UPDATE OF shop")
+            : List.of(join + " FOR UPDATE OF shop", QUERY + " FOR KEY SHARE")) {
+      assertConflict(sql, CONCURRENT_DEBIT, UPDATE);
+      assertConflict(QUERY, sql, CONCURRENT_DEBIT, UPDATE);
+      assertThat(runStatements(sql, DEBIT_SQL, sql, UPDATE)).as(sql).isNull();
+    }
+    for (String sql :
+        List.of(
+            join + " FOR UPDATE OF s",
+            join + " FOR UPDATE OF shop, s",
+            QUERY + " FOR UPDATE OF stock",
+            "SELECT o.quantity FROM stock s JOIN stock o ON o.id = 1 FOR UPDATE OF o")) {
+      assertThat(runStatements(QUERY, CONCURRENT_DEBIT, sql, UPDATE)).as(sql).isNull();
+    }
+  }
+
   private void assertConflict(String... statements) throws Exception {
     assertThat(runStatements(statements))
         .as("%s", List.of(statements))
@@ -559,6 +982,8 @@ class LostUpdateTest extends PreparedEngineTest {
                   for (String sql : statements) {
                     if (sql.equals(CONCURRENT_DEBIT)) {
                       database.execute(DEBIT_SQL);
+                    } else if (sql.startsWith(CONCURRENT_PREFIX)) {
+                      database.execute(sql);
                     } else if (sql.equals(READ_COMMITTED)) {
                       connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
                     } else if (sql.startsWith("SELECT")) {
