@@ -58,7 +58,18 @@ export class WrappedPool<Pool extends PostgresPool> implements Database<Pool> {
     return (this.#pool as { query: QueryFunction }).query(query, values);
   });
 
-  readonly connect = async (): Promise<DatabaseClient<Pool>> => {
+  readonly connect = (callback?: unknown): Promise<DatabaseClient<Pool>> => {
+    if (typeof callback === "function") {
+      // Such a caller ignores the promise, so it would never get a client or a rejection.
+      throw new QuorateError(
+        "INVALID_REQUEST",
+        "connect of a wrapped pool takes no callback. Await its promise",
+      );
+    }
+    return this.#connectClient();
+  };
+
+  readonly #connectClient = async (): Promise<DatabaseClient<Pool>> => {
     const context = this.#scopes.findContext();
     if (context === undefined) {
       this.#checkLocalScope();

@@ -1,5 +1,5 @@
 import type { PreparedBranch } from "./prepared.js";
-import { quoteName, type Replacement, RowStatement } from "./row-statements.js";
+import { quoteName, type Replacement, RowStatement, type Source } from "./row-statements.js";
 import { removeQuotes, type ScriptEffects } from "./statements.js";
 
 const MAX_ROW_COUNT = 1_000;
@@ -41,6 +41,10 @@ const INDIRECT_WRITE_SQL = `
     OR EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relation AND NOT tgisinternal))
   UNION ALL SELECT FROM pg_catalog.pg_constraint
   WHERE conrelid = $1 AND contype = 'f' AND confupdtype NOT IN ('a', 'r') AND conkey && CAST($2 AS smallint[])`;
+
+/** The session's number of updated rows of table `$1`. An insert does not change it. */
+const UPDATE_COUNT_SQL =
+  "SELECT CAST(pg_catalog.pg_stat_get_xact_tuples_updated($1) AS text) AS update_count";
 
 /** The part of a query's configuration in `pg` that the check uses. */
 export interface QueryConfig {
@@ -102,6 +106,8 @@ interface Read {
   queryIndex: number;
   /** Whether its values were current, and cannot change again. */
   isLocking: boolean;
+  /** The tables for which `isLocking` does not hold. */
+  unlockedTableNames: string[];
   /** The query's own, which replace the client's. */
   types: TypeParsers | undefined;
   /** Empty if the columns of a row need not belong to one row of their table. */
@@ -116,6 +122,14 @@ interface Read {
   rows: ReadRow[];
 }
 
+/** A row that a query has not found. */
+interface AbsentRow {
+  tableName: string;
+  key: Map<string, string>;
+  /** The result of `formatColumnId` for each column of the query. */
+  columnIds: string[];
+}
+
 /**
  * Keeps a branch from replacing a value that another transaction has changed since the branch last
  * read it. See journal/decisions/jdbc/prepared-lost-updates.md.
@@ -124,6 +138,8 @@ export class LostUpdateCheck {
   readonly #branch: PreparedBranch;
   /** The latest is first. */
   #reads: Read[] = [];
+  /** The latest is last. */
+  #absentRows: AbsentRow[] = [];
   #rowCount = 0;
   #queryCount = 0;
   #mayHaveChangedSettings = false;
@@ -142,10 +158,22 @@ export class LostUpdateCheck {
   recordResult(query: QueryConfig, effects: ScriptEffects, result: unknown): void {
     const queryIndex = this.recordEffects(query.text, effects);
     const { fields = [], rows = [] } = result as Partial<QueryResult>;
-    if (effects.isWrite || rows.length === 0 || fields.every((field) => field.tableID === 0)) {
+    if (effects.isWrite || fields.every((field) => field.tableID === 0)) {
       return;
     }
     const statement = new RowStatement(query.text, query.values);
+    if (rows.length === 0) {
+      this.#recordAbsentRow(statement, fields);
+      return;
+    }
+    const equalities = statement.parseEqualities();
+    const names = statement.tokens.map(removeQuotes);
+    // This result may have a row that was absent.
+    this.#absentRows = this.#absentRows.filter(
+      ({ tableName, key }) =>
+        !names.includes(tableName) ||
+        [...equalities].some(([name, value]) => (key.get(name) ?? value) !== value),
+    );
     const isArray = Array.isArray(rows[0]);
     const indexesByName = new Map(fields.map((field, index) => [field.name, index]));
     const indexesByColumnId = new Map<string, number>();
@@ -173,10 +201,11 @@ export class LostUpdateCheck {
       this.#addRead({
         queryIndex,
         isLocking,
+        unlockedTableNames: isLocking && isRecognized ? statement.listUnlockedTableNames() : [],
         types: query.types,
         tableNames: isRecognized ? statement.listTableNames() : [],
-        names: statement.tokens.map(removeQuotes),
-        equalities: statement.parseEqualities(),
+        names,
+        equalities,
         indexesByColumnId,
         settingDependentIds,
         rows: rows.slice(0, MAX_ROW_COUNT).map((row) => keys.map((key) => formatValue(row[key]))),
@@ -193,6 +222,7 @@ export class LostUpdateCheck {
       const indexes = savepointNames.map((name) => this.#queryIndexesBySavepoint.get(name) ?? 0);
       this.#reads = this.#reads.filter((read) => read.queryIndex < Math.min(...indexes));
       this.#rowCount = this.#reads.reduce((count, read) => count + read.rows.length, 0);
+      this.#absentRows = [];
     }
     for (const name of savepointNames.filter((each) => !this.#queryIndexesBySavepoint.has(each))) {
       this.#queryIndexesBySavepoint.set(name, queryIndex);
@@ -204,6 +234,7 @@ export class LostUpdateCheck {
         effects.callsUnknownCode)
     ) {
       this.#mayHaveChangedSettings = true;
+      this.#absentRows = [];
       for (const read of this.#reads) {
         read.settingDependentIds.forEach((id) => read.indexesByColumnId.delete(id));
       }
@@ -216,7 +247,96 @@ export class LostUpdateCheck {
       names?.forEach((name) => this.#queryIndexesByAssignedName.set(name, queryIndex));
       this.#unknownWriteIndex = names === undefined ? queryIndex : this.#unknownWriteIndex;
     }
+    if (effects.isWrite && this.#absentRows.length > 0) {
+      // The branch itself may have inserted the row.
+      const names = new Set(new RowStatement(text, []).tokens.map(removeQuotes));
+      this.#absentRows = this.#absentRows.filter((row) => !names.has(row.tableName));
+    }
     return queryIndex;
+  }
+
+  /**
+   * Precedes each query. If it upserts a row that was absent, the result must follow it, and returns
+   * the table if another transaction has inserted that row.
+   */
+  async createAbsentRowCheck(
+    query: QueryConfig,
+    effects: ScriptEffects,
+  ): Promise<(() => Promise<string | undefined>) | undefined> {
+    const statement =
+      this.#absentRows.length > 0 &&
+      effects.isWrite &&
+      effects.statementCount === 1 &&
+      !effects.callsUnknownCode
+        ? new RowStatement(query.text, query.values)
+        : undefined;
+    const upsert = statement?.tokens[0] === "insert" ? statement.parseReplacement([]) : undefined;
+    const absentRows = this.#absentRows.filter((row) => row.tableName === upsert?.tableName);
+    if (upsert === undefined || absentRows.length === 0) {
+      return undefined;
+    }
+    const { allColumns, source } = await this.#loadTable(upsert);
+    const keyNames = source?.keyNames ?? [];
+    const replacedIds = allColumns
+      .filter(({ name }) => upsert.columnNames.includes(name) && !keyNames.includes(name))
+      .map((column) => formatColumnId(column.table_id, column.column_id));
+    const wasAbsent = absentRows.some(
+      ({ key, columnIds }) =>
+        key.size === keyNames.length &&
+        keyNames.every((name, index) => key.get(name) === String(source?.values[index])) &&
+        replacedIds.some((id) => columnIds.includes(id)),
+    );
+    if (source === undefined || !wasAbsent) {
+      return undefined;
+    }
+    const tableId = allColumns[0]?.table_id;
+    const queryUpdateCount = async () =>
+      ((await this.#branch.runQuery(UPDATE_COUNT_SQL, [tableId])) as QueryResult).rows[0]
+        ?.update_count;
+    const initialCount = await queryUpdateCount();
+    const keyIds = allColumns
+      .filter(({ name }) => keyNames.includes(name))
+      .map((column) => column.column_id);
+    // A trigger can insert or update the row, and the insert can round the key.
+    return async () =>
+      (await queryUpdateCount()) !== initialCount &&
+      (await this.#countRows(INDIRECT_WRITE_SQL, [tableId, keyIds])) === 0 &&
+      (await this.#countRows(`SELECT ${source.sql}`, source.values)) > 0
+        ? upsert.tableName
+        : undefined;
+  }
+
+  /** A setting can hide a row, and unknown code can insert it. */
+  #recordAbsentRow(statement: RowStatement, fields: QueryResult["fields"]): void {
+    const key = statement.parseLookupKey();
+    const [tableName] = statement.listTableNames();
+    if (
+      key !== undefined &&
+      tableName !== undefined &&
+      !this.#mayHaveChangedSettings &&
+      fields.every((field) => field.tableID !== 0)
+    ) {
+      const columnIds = fields.map((field) => formatColumnId(field.tableID, field.columnID));
+      this.#absentRows = [
+        ...this.#absentRows.slice(1 - MAX_ROW_COUNT),
+        { tableName, key, columnIds },
+      ];
+    }
+  }
+
+  async #loadTable(
+    update: Replacement,
+  ): Promise<{ allColumns: Column[]; wholeKeys: Column[][]; source: Source | undefined }> {
+    const { rows: allColumns } = (await this.#branch.runQuery(COLUMN_SQL, [update.tableSql])) as {
+      rows: Column[];
+    };
+    const keys = (allColumns[0]?.keys?.split(",") ?? []).map((key) =>
+      key.split(" ").map((id) => allColumns.find((column) => column.column_id === id)),
+    );
+    const wholeKeys = keys.filter((key) => key.every((column) => column !== undefined));
+    const listNames = (list: Column[]) => list.map((column) => column.name);
+    const source = update.formatSource(listNames(allColumns), wholeKeys.map(listNames));
+    return { allColumns, wholeKeys, source };
   }
 
   /** Precedes each query. Locks the rows that it would replace, and returns their table if one is stale. */
@@ -229,25 +349,17 @@ export class LostUpdateCheck {
         ? new RowStatement(query.text, query.values).parseReplacement(effects.routineNames)
         : undefined;
     const reads = this.#reads.filter(
-      (read) => update !== undefined && !read.isLocking && mayHaveRead(read, update),
+      (read) => update !== undefined && !locksValues(read, update) && mayHaveRead(read, update),
     );
     if (update === undefined || reads.length === 0) {
       return undefined;
     }
-    const { rows: allColumns } = (await this.#branch.runQuery(COLUMN_SQL, [update.tableSql])) as {
-      rows: Column[];
-    };
-    const keys = (allColumns[0]?.keys?.split(",") ?? []).map((key) =>
-      key.split(" ").map((id) => allColumns.find((column) => column.column_id === id)),
-    );
+    const { allColumns, wholeKeys, source } = await this.#loadTable(update);
     const replacedColumns = allColumns.filter(
       (column) =>
         update.columnNames.includes(column.name) &&
         reads.some((read) => findIndex(read, column) !== undefined),
     );
-    const wholeKeys = keys.filter((key) => key.every((column) => column !== undefined));
-    const listNames = (list: Column[]) => list.map((column) => column.name);
-    const source = update.formatSource(listNames(allColumns), wholeKeys.map(listNames));
     if (replacedColumns.length === 0 || wholeKeys.length === 0 || source === undefined) {
       return undefined;
     }
@@ -365,6 +477,10 @@ class CurrentRows {
   }
 }
 
+function locksValues(read: Read, update: Replacement): boolean {
+  return read.isLocking && !read.unlockedTableNames.includes(update.tableName);
+}
+
 /** A query that joins the table with itself can mix the columns of two rows. */
 function mayHaveRead(
   { names, tableNames }: Read,
@@ -391,9 +507,9 @@ function listChanges(
   const unmatchedRows = new Set(currentRows.rows);
   const laterLockingReads: Read[] = [];
   for (const read of reads.filter((each) => findIndex(each, column) !== undefined)) {
-    if (unmatchedRows.size === 0 || (read.isLocking && !mayHaveRead(read, update))) {
+    if (unmatchedRows.size === 0 || (locksValues(read, update) && !mayHaveRead(read, update))) {
       break;
-    } else if (read.isLocking) {
+    } else if (locksValues(read, update)) {
       laterLockingReads.push(read);
     } else if (mayHaveRead(read, update)) {
       const keyLookups = keys.map((key) =>

@@ -11,6 +11,9 @@ const KEY_CAST = /^(?:: : (?:int|integer|int4|int8|bigint|text|varchar|uuid))?$/
 const MAX_UPSERT_ROW_COUNT = 1_000;
 const CLAUSE_KEYWORDS = ["group", "having", "window", "order", "limit", "offset", "fetch", "for"];
 
+/** The clauses after a condition that cannot remove the first row of a result. */
+const LOOKUP_SUFFIX = /^(?:limit (?:\$\d+|[1-9]\d*) ?)?(?:for (?:no key )?(?:update|share))?$/;
+
 /** A second evaluation of a condition with one of these can select other rows. */
 const UNSTABLE_TOKENS = ["select", "current", "random", "clock_timestamp", "nextval"];
 
@@ -25,9 +28,11 @@ export interface Replacement {
 }
 
 /** The `FROM` and `WHERE` clauses that select the rows of a write, and their parameters. */
-interface Source {
+export interface Source {
   sql: string;
   values: unknown[];
+  /** The column of each of `values`, if the write is an upsert of one row by one key. */
+  keyNames?: string[] | undefined;
 }
 
 export function quoteName(name: string): string {
@@ -113,6 +118,42 @@ export class RowStatement {
       }
     }
     return equalities;
+  }
+
+  /** Returns `parseEqualities`, or nothing unless an empty result proves that no row meets them. */
+  parseLookupKey(): Map<string, string> | undefined {
+    const equalities = this.parseEqualities();
+    const whereIndex = this.#findToken(["where"], 0);
+    const endIndex = this.#findToken(CLAUSE_KEYWORDS, whereIndex);
+    const termCount = this.tokens.filter((token) => token === "and").length + 1;
+    return this.tokens[0] === "select" &&
+      equalities.size === termCount &&
+      !this.tokens.includes("only") &&
+      LOOKUP_SUFFIX.test(this.tokens.slice(endIndex).join(" "))
+      ? equalities
+      : undefined;
+  }
+
+  /** Returns the tables whose values the query's only lock clause does not protect. */
+  listUnlockedTableNames(): string[] {
+    const forIndex = this.#findToken(["for"], 0);
+    const ofIndex = this.#findToken(["of"], forIndex);
+    if (this.tokens.lastIndexOf("for") !== forIndex || this.tokens.lastIndexOf("select") > 0) {
+      return [];
+    } else if (this.tokens[forIndex + 1] === "key") {
+      return this.listTableNames();
+    }
+    const names = this.tokens.map(removeQuotes);
+    const lockedNames = names.slice(ofIndex + 1);
+    const isLocked = (tableName: string) =>
+      names.some(
+        (name, index) =>
+          name === tableName &&
+          [name, names[index + (names[index + 1] === "as" ? 2 : 1)]].some(
+            (each = "") => NAME.test(each) && lockedNames.includes(each),
+          ),
+      );
+    return lockedNames.length === 0 ? [] : this.listTableNames().filter((name) => !isLocked(name));
   }
 
   /** Returns the tokens of the `SET` clause of an `UPDATE` or an `INSERT`, or else undefined. */
@@ -251,7 +292,11 @@ export class RowStatement {
     const cases = conditions.map((sql, rowIndex) => `WHEN ${sql} THEN ${String(rowIndex)}`);
     const orderSql = conditions.length > 1 ? ` ORDER BY CASE ${cases.join(" ")} END` : "";
     return this.tokens[index] === "do" && conditions.length > 0
-      ? { sql: `FROM ${tableSql} WHERE ${conditions.join(" OR ")}${orderSql}`, values }
+      ? {
+          sql: `FROM ${tableSql} WHERE ${conditions.join(" OR ")}${orderSql}`,
+          values,
+          keyNames: rows.length === 1 && keys.length === 1 ? keys[0] : undefined,
+        }
       : undefined;
   }
 

@@ -275,7 +275,16 @@ export class BranchSession implements OpenBranch {
         `Transaction ${this.#context.id} would overwrite a row of ${tableName} that another transaction has changed since this one read it. In prepared mode, a lock of the application does not prevent that; use FOR UPDATE, or run the transaction again`,
       );
     }
+    const findInsertedTable = await this.#lostUpdates.createAbsentRowCheck(statement, effects);
     const result = await this.#branch.runQuery(query, values);
+    const insertedTableName = await findInsertedTable?.();
+    if (insertedTableName !== undefined) {
+      this.#failBranch("an upsert would have replaced a row that another transaction has inserted");
+      throw new QuorateError(
+        SERIALIZATION_FAILURE_CODE,
+        `Transaction ${this.#context.id} would overwrite a row of ${insertedTableName} that another transaction has inserted since this one queried its key. In prepared mode, a lock of the application does not prevent that; run the transaction again`,
+      );
+    }
     this.#lostUpdates.recordResult(statement, effects, result);
     return result;
   }

@@ -566,6 +566,7 @@ async function runBesideDebit(pool: pg.Pool, statements: string[]): Promise<void
 for (const [query = "", ...writes] of [
   [QUERY_SQL, REPLACE_SQL],
   [QUERY_SQL, INSERT_SQL, "BEGIN", REPLACE_SQL],
+  [`${QUERY_SQL} FOR KEY SHARE`, REPLACE_SQL],
   [`${QUERY_SQL}::text`, REPLACE_SQL],
   [QUERY_SQL, "UPDATE entry SET amount = CAST(5 AS numeric(9, 0)) WHERE name = $1"],
   [QUERY_SQL, "UPDATE entry SET amount = 5::numeric(9, 0) WHERE name = $1"],
@@ -673,6 +674,103 @@ async function findFailure(statements: string[], concurrentSql = ""): Promise<st
   });
   return failure ?? "a commit";
 }
+
+test("a lock of another table does not disable the check", async () => {
+  await createItem("int", "1");
+  const joinSql = "SELECT i.id, i.amount FROM item AS i JOIN entry e ON true FOR UPDATE OF";
+  const updateSql = "UPDATE item SET amount = 5";
+  const debitSql = "UPDATE item SET amount = amount - 1";
+  assert.match(await findFailure([`${joinSql} e`, updateSql], debitSql), CONFLICT_MESSAGE);
+  assert.equal(await findFailure([`${joinSql} e`, debitSql, updateSql]), "a commit");
+  for (const names of ["i", "e, i"]) {
+    const statements = ["SELECT * FROM item", `${joinSql} ${names}`, updateSql];
+    assert.equal(await findFailure(statements, debitSql), "a commit");
+  }
+});
+
+const ABSENT_ITEM_SQL = "SELECT amount FROM item WHERE id = 2";
+const INSERT_ITEM_SQL = "INSERT INTO item (id, amount) VALUES (2, 5)";
+const UPSERT_ITEM_SQL = `${INSERT_ITEM_SQL} ON CONFLICT (id) ${UPSERT_ACTION}`;
+
+test("an upsert after an empty result does not replace another transaction's row", async () => {
+  for (const querySql of [
+    ABSENT_ITEM_SQL,
+    'select "id", "amount" from "item" where "item"."id" = 2 limit 1',
+    `${ABSENT_ITEM_SQL} FOR UPDATE`,
+  ]) {
+    const statements = [querySql, OWN_DEBIT_SQL, UPSERT_ITEM_SQL];
+    await createItem("int", "1");
+    assert.equal(await findFailure([...statements, UPSERT_ITEM_SQL]), "a commit");
+    await createItem("int", "1");
+    assert.match(await findFailure(statements, INSERT_ITEM_SQL), /transaction has inserted/);
+    assert.equal(await findFailure(statements), "a commit");
+  }
+});
+
+test("an upsert after an empty result commits if it loses nothing", async () => {
+  for (const statements of [
+    [`${ABSENT_ITEM_SQL} AND amount > 99`, UPSERT_ITEM_SQL],
+    [`${ABSENT_ITEM_SQL} AND amount = 99`, UPSERT_ITEM_SQL],
+    [`${ABSENT_ITEM_SQL} OFFSET 1`, UPSERT_ITEM_SQL],
+    ["SELECT id FROM item WHERE id = 2", UPSERT_ITEM_SQL],
+    [ABSENT_ITEM_SQL, ABSENT_ITEM_SQL, UPSERT_ITEM_SQL],
+    [ABSENT_ITEM_SQL, `${UPSERT_ITEM_SQL} + item.amount`],
+  ]) {
+    await createItem("int", "1");
+    assert.equal(await findFailure(statements, INSERT_ITEM_SQL), "a commit", statements.join());
+  }
+  const deleteSql = "DELETE FROM item WHERE id = 2";
+  const rollbackSql = "ROLLBACK TO a";
+  for (const statements of [
+    [deleteSql, ABSENT_ITEM_SQL, UPSERT_ITEM_SQL],
+    [deleteSql, ABSENT_ITEM_SQL, INSERT_ITEM_SQL, UPSERT_ITEM_SQL],
+    [
+      "SELECT 1",
+      "BEGIN",
+      "SAVEPOINT a",
+      deleteSql,
+      ABSENT_ITEM_SQL,
+      rollbackSql,
+      UPSERT_ITEM_SQL,
+      "COMMIT",
+    ],
+  ]) {
+    await createItem("int", "2");
+    assert.equal(await findFailure(statements), "a commit", statements.join());
+  }
+  await createItem("numeric(9, 0)", "2");
+  const fractionStatements = [ABSENT_ITEM_SQL, UPSERT_ITEM_SQL].map((text) =>
+    text.replace("2", "'2.1'"),
+  );
+  assert.equal(await findFailure(fractionStatements), "a commit");
+});
+
+const KNOWN_ISSUE = { todo: "expected to fail; see docs/reference/known-issues.md" };
+
+for (const writeSql of [
+  "CALL set_item()",
+  "MERGE INTO item USING (VALUES (1)) AS s (id) ON item.id = s.id WHEN MATCHED THEN UPDATE SET amount = 5",
+]) {
+  test(`a stale value is not replaced: ${writeSql}`, KNOWN_ISSUE, async () => {
+    await createItem("int", "1");
+    await observer.query(
+      "CREATE OR REPLACE PROCEDURE set_item() LANGUAGE sql AS 'UPDATE item SET amount = 5'",
+    );
+    const failure = await findFailure(
+      ["SELECT * FROM item", writeSql],
+      "UPDATE item SET amount = 8",
+    );
+    assert.match(failure, CONFLICT_MESSAGE);
+  });
+}
+
+test("connect with a callback throws", async () => {
+  const { failure } = await observeRun("global", async (pool) => {
+    pool.connect(() => undefined);
+    await pool.query("SELECT 1");
+  });
+  assert.match(failure ?? "a commit", /takes no callback/);
+});
 
 test("keys of type date and enum are checked, and a modification time is not", async () => {
   await observer.query("CREATE TYPE currency AS ENUM ('EUR')");

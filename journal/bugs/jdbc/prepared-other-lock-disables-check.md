@@ -8,7 +8,7 @@
 
 **Fix.** Such a query counts as a plain read of a table that its only lock clause does not protect.
 
-**Tests.** `LostUpdateTest#lockOfOtherTableOrOfKeyDoesNotDisableCheck`.
+**Tests.** `LostUpdateTest#lockOfOtherTableOrOfKeyDoesNotDisableCheck`. In `conformance.test.ts`, "a lock of another table does not disable the check", and "a stale value is not replaced" with `FOR KEY SHARE`.
 
 **Cost.** The following update pays for the check.
 

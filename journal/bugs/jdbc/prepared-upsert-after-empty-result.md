@@ -10,7 +10,7 @@
 
 | Server | Evidence that the row may have existed |
 |---|---|
-| PostgreSQL | `pg_stat_get_xact_tuples_updated` has grown by more than the statement's other rows. The new row's `xmax` would save a round trip, but it misses a `MERGE` and needs a privilege on the whole table |
+| PostgreSQL | `pg_stat_get_xact_tuples_updated` has grown by more than the statement's other rows, so an insert of a key that was not queried can hide a conflict. The new row's `xmax` would save a round trip, but it misses a `MERGE` and needs a privilege on the whole table |
 | MySQL at READ COMMITTED | A locking query before the upsert, which waits for the insert and locks no gap |
 | MySQL at REPEATABLE READ | The update count is not 1, or the row is outside the snapshot, as an unchanged one is. The query has the form `SELECT INTO`, which leaves `ROW_COUNT()` at 1 |
 
@@ -21,6 +21,9 @@ Three threads under `synchronized` also ran 90 increments of 30 new keys. In eac
 
 **Cost.** Two round trips for each such statement or batch on PostgreSQL, and one for each such row on MySQL, where the query also replaces the upsert's warnings. A trigger that updates the same table on PostgreSQL, or the branch's own insert after the query, makes it borrow the second connection without contention.
 On an overloaded 8-core machine with local servers, a batch of 10,000 upserts after 1,000 empty results took 154 to 207 ms on PostgreSQL and 590 to 706 ms on MySQL. Without the queries it took 124 to 330 ms and 441 to 1,210 ms.
+
+**In Node.js**, there is no second connection, so the same counter must be the proof. The check therefore covers only an upsert of one row, and skips it if the branch has written that table since the query or any table with a trigger or a rule. It costs three round trips. The tests are the two about an empty result in `conformance.test.ts`.
+Java's translation of `MERGE` and procedures was not ported, and two tests there are expected to fail.
 
 **Open.** These tests are expected to fail:
 
