@@ -22,3 +22,22 @@ attempt without a branch is decided, which `DecisionTest` covers. In `OperatorCo
 It failed once with the amount NULL instead of 0, and that was not reproduced. One script selects a missing row into `@amount`, which keeps the session's earlier value. The test sets 70 in
 each idle connection, and can miss one that is new or borrowed. On such a session the bare driver also stores NULL. That script now sets 70 on its own connection before its transaction.
 A null-safe comparison was tried first. A second reader rejected it, because it would accept a replay that loses the variable.
+
+## Tests that failed if a check took 100 ms
+
+After CI had met an untested branch of `QueueTicketTest`, a model searched for other races. A local query treats a check without a reply after 100 ms as an outage, and is then validated in the database.
+A busy machine can cause that in any test. With half of the replies delayed by 110 to 310 ms, these tests failed:
+
+| Test | Cause | Failures before and after the change |
+|---|---|---|
+| `CachedIdentityTest#readWaitsAfterAChangeOfThePrimaryKey` | The database's validation omits the identity patterns, so the query returns the undecided write. That is [a known issue](../bugs/migrations/query-uses-former-key.md) of outages | 4 and 0 of 16 |
+| `QueueTicketTest#queryOfAnotherConnectionIgnoresTheTicket` | The query timed out after 10 s. By reading, a query ignores its instance's tickets only while the circuit is closed, and does not look again during its wait. That remains in the product | 3 and 0 of 16 |
+| Two tests of local queries in `RoundTripTest` | They counted the scan, or missed the check | 14 and 0 of 16 |
+
+`ServiceInstance` now returns such a check only with its reply, so only an interceptor can cause an outage. No assertion changed. The tests of outages use an interceptor or their own cluster.
+
+An agent also paused threads at random method entries, for 1 to 150 ms. The newest concurrent tests and the concurrent `@ExpectedToFail` tests of the JDBC wrapper and the starter passed 1 to 9 such runs each.
+The older tests' branches on the outcome of a race were read, and none was wrong.
+
+**Second reading.** `PostgresqlPreparedTest` only gained a wait, so it is as strict as before. So is `QueueTicketTest`: each of its two deadlock tests accepts either victim, as the former test did,
+and they keep every assertion on the rows. The victim's error must now also have the SQLSTATE 40001, and each branch has a test that normally takes it.

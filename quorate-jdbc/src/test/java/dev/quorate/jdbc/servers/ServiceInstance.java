@@ -10,13 +10,16 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.internal.transaction.QueryValidator;
 import dev.quorate.protocol.ResourceName;
 import java.lang.reflect.RecordComponent;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 
 /**
@@ -161,13 +164,46 @@ public final class ServiceInstance implements AutoCloseable {
         Resource.class,
         resource,
         (method, arguments, invocation) -> {
-          Object result = coordinatorInterceptor.interceptCall(method, arguments, invocation);
+          Object result =
+              coordinatorInterceptor.interceptCall(
+                  method,
+                  arguments,
+                  method.getName().equals("checkAsync") && Duration.ZERO.equals(arguments[2])
+                      ? () -> awaitQueryCheck(invocation.call())
+                      : invocation);
           if (result instanceof Branch branch) {
             lastBranchId = branch.getBranchId();
             return Interceptors.createProxy(Branch.class, branch, coordinatorInterceptor);
           }
           return result;
         });
+  }
+
+  /**
+   * Returns {@code check} after its reply if a local query waits for it. The query would treat a
+   * delay of 100 ms as an outage, which only a test's interceptor may cause, and not a busy
+   * machine.
+   */
+  private static Object awaitQueryCheck(Object check) throws ExecutionException {
+    boolean isQueryCheck =
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+            .walk(
+                frames ->
+                    frames
+                        .map(StackWalker.StackFrame::getDeclaringClass)
+                        .filter(
+                            type ->
+                                type.getPackageName().equals(QueryValidator.class.getPackageName()))
+                        .limit(1)
+                        .anyMatch(QueryValidator.class::isNestmateOf));
+    if (isQueryCheck) {
+      try {
+        ((CompletableFuture<?>) check).exceptionally(failure -> null).get();
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return check;
   }
 
   private synchronized CompletableFuture<PhaseTwoReport> receiveBatch(PhaseTwoBatch batch) {
