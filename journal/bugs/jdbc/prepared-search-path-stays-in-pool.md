@@ -14,4 +14,5 @@ A second test found the same for MySQL's `USE` and `setCatalog`, which now share
 
 **Cost.** One round trip for the first such statement of a borrowed connection.
 
-**Open.** By reading, a search path that a routine or a computed name sets before the first `setSchema` is still saved. Outside a branch, so is one whose name is a parameter.
+**Open.** A search path that a routine or a computed name sets before the first `setSchema` is still saved. Outside a branch, so is one whose name is a parameter.
+`HiddenEffectTest#searchPathOfRoutineDoesNotStayInPool` is expected to fail. Saving the search path before the first routine would fix it, but was not built: every branch that calls an uncommon function would pay a round trip.

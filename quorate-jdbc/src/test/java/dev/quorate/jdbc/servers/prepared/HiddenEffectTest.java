@@ -17,6 +17,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
@@ -168,6 +169,47 @@ class HiddenEffectTest extends PreparedEngineTest {
         action.runAction(connection);
       }
       assertPoolHasInitialSchema();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void searchPathOfRoutineDoesNotStayInPool() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute(
+        "CREATE PROCEDURE select_tenant() LANGUAGE plpgsql AS 'BEGIN SET LOCAL search_path = tenant; END'");
+    AtomicReference<String> backendId = new AtomicReference<>();
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setAutoCommit(false);
+            backendId.set(queryString(connection, "SELECT pg_backend_pid()"));
+            executeSql(connection, "CALL select_tenant()");
+            connection.setSchema(database.getName());
+            executeSql(connection, DEBIT_SQL);
+            connection.commit();
+          });
+      transaction.commit();
+    }
+    List<String> searchPaths =
+        WrappedDatabase.createWait()
+            .until(
+                () -> queryPooledSearchPath(backendId.get(), /* maxConnectionCount= */ 6),
+                paths -> !paths.isEmpty());
+    assertThat(searchPaths).doesNotContain("tenant");
+  }
+
+  /** Borrows connections until one has {@code backendId}. Returns nothing if that one is in use. */
+  private List<String> queryPooledSearchPath(String backendId, int maxConnectionCount)
+      throws SQLException {
+    try (Connection connection = instance.pool.getConnection()) {
+      if (queryString(connection, "SELECT pg_backend_pid()").equals(backendId)) {
+        return List.of(queryString(connection, "SHOW search_path"));
+      }
+      return maxConnectionCount == 1
+          ? List.of()
+          : queryPooledSearchPath(backendId, maxConnectionCount - 1);
     }
   }
 
