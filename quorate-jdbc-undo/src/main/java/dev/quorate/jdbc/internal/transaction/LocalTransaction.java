@@ -329,6 +329,13 @@ public final class LocalTransaction {
     }
   }
 
+  /** InnoDB ends its snapshot if the savepoint precedes the transaction's first use of a table. */
+  void recordSavepointRollback() {
+    if (participant.sessions().getDialect().locksBeyondSnapshot()) {
+      holder.recordSnapshotEnd();
+    }
+  }
+
   public void releaseSavepoint(SavepointStep savepoint) throws SQLException {
     runStep(savepoint.createRelease(this), false);
   }

@@ -103,6 +103,7 @@ public final class SavepointStep implements Step, Savepoint {
       capture.getSession().executeUpdate(new SqlBuilder(verb + sql));
       if (isRollback) {
         capture.getSession().getDefinitionLocks().clearLocks();
+        owner.recordSavepointRollback();
       }
       BranchState branch = capture.getBranch();
       if (isRollback && branch != null) {

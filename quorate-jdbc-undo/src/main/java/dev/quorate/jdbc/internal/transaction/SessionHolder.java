@@ -461,6 +461,14 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return participant.queryValidator().createSnapshot(server);
   }
 
+  /**
+   * Follows a call that may have ended the database's snapshot. {@link #isSnapshotOpen} is then
+   * false for all earlier reads, and the position still precedes the next snapshot.
+   */
+  void recordSnapshotEnd() {
+    snapshot = snapshot.createCopy();
+  }
+
   /** Returns whether the next query reads exactly the database snapshot of {@code earlier}. */
   @SuppressWarnings("ReferenceEquality") // Each transaction has its own instance.
   boolean isSnapshotOpen(Snapshot earlier) {
@@ -574,6 +582,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   /** Follows the end of a transaction, which can revert a change of the namespace. */
   void recordTransactionEnd() throws SQLException {
+    recordSnapshotEnd();
     mayHaveGeneratedKey = false;
     hasReturnedKey = false;
     refreshNamespace();

@@ -35,6 +35,11 @@ record Snapshot(
     this(position, timeNanos, null, 0, null);
   }
 
+  /** Returns another instance that shares {@link #usedKeys}. */
+  Snapshot createCopy() {
+    return new Snapshot(position, timeNanos, server, replicaCheckpoint, epoch, usedKeys);
+  }
+
   Snapshot selectEarlier(Snapshot other) {
     return timeNanos - other.timeNanos <= 0 ? this : other;
   }
