@@ -6,8 +6,10 @@
 
 **Cause.** Only a check that was sent recorded its keys in the snapshot. A query that was validated in the database (V9) sent none, so the next check matched only one key of the transfer (V11).
 
-**Fix.** The validation in the database records its keys too. Recording them as related keys was the first idea, but that would have removed a large earlier check's keys from those that a scan compares.
+**Fix.** After such a query, the snapshot's checks say that they have further keys, so one match makes them stale.
 
-**Test.** `DatabaseValidationTest#snapshotOfAQueryWithoutACheckHasNoStateBetweenTwoBranches` fails without the fix on all four databases. With an outage that lasts through the second query, the report failed with 40001 before the fix too.
+**A regression of the first fix.** It recorded the query's keys as those of a check. Beyond 64 keys, the validation in the database then depended on every writer, so the 66th query of a transaction failed during an outage if any undo record existed. The same model found that.
 
-**Cost.** During an outage, a REPEATABLE READ transaction that has read over 64 keys in several queries depends on every undecided writer of its snapshot, as it did after checks.
+**Test.** `DatabaseValidationTest#snapshotOfAQueryWithoutACheckHasNoStateBetweenTwoBranches` fails without the fix on all four databases, and `manyQueriesOfOneSnapshotIgnoreAnUnrelatedRecord` with the first one. With an outage that lasts through the second query, the report failed with 40001 before the fix too.
+
+**Cost.** A REPEATABLE READ transaction that spans the end of an outage is replayed if a later query matches any key of a transaction with several branches that has committed since its snapshot.

@@ -207,6 +207,9 @@ public final class QueryValidator {
           hasUnansweredCheck = false;
         }
         if (status == ReadStatus.VALID) {
+          if (pendingCheck == null) {
+            snapshot.usedKeys().recordUnsentKeys();
+          }
           return status;
         }
         boolean needsRepetition = status == ReadStatus.STALE && isRepeatable;
@@ -237,8 +240,6 @@ public final class QueryValidator {
      * Unlike the coordinator's reply, the database does not show that declarations have changed.
      */
     private ReadStatus validateInDatabase() throws InterruptedException {
-      // The snapshot's later checks must name these keys, even if no check has sent them (V11).
-      snapshot.usedKeys().addCheckedKeys(keys);
       return database.validateQuery(holder, snapshot, read.addUndeclaredReservationKeys(keys));
     }
 

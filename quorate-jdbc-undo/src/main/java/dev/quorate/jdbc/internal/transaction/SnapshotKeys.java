@@ -21,7 +21,10 @@ final class SnapshotKeys {
 
   private boolean hasFurtherKeys;
 
-  /** The part of {@link #keys} that no read has validated as its own. */
+  /** Whether a query was valid in the database, and no check has sent its keys. */
+  private boolean hasUnsentKeys;
+
+  /** The part of {@link #keys} that no read has sent as its own. */
   private Set<ReadKey> uncheckedKeys = Set.of();
 
   /** Adds keys that the snapshot's reads depend on, but do not validate. */
@@ -35,12 +38,12 @@ final class SnapshotKeys {
     addKeys(part);
   }
 
-  /** Adds keys that a read of the snapshot validates, at the coordinator or in the database. */
-  synchronized void addCheckedKeys(Collection<ReadKey> part) {
-    addKeys(part);
-    if (!uncheckedKeys.isEmpty()) {
-      part.forEach(uncheckedKeys::remove);
-    }
+  /**
+   * Follows a query that was valid without a check. No undo record has matched its keys, so only a
+   * later check at the coordinator depends on them.
+   */
+  synchronized void recordUnsentKeys() {
+    hasUnsentKeys = true;
   }
 
   /** Adds the keys of {@code earlier}, a snapshot whose reads a replay repeats in this one. */
@@ -49,18 +52,21 @@ final class SnapshotKeys {
     Set<ReadKey> checkedKeys;
     List<ReadKey> earlierLargePart;
     boolean hadFurtherKeys;
+    boolean hadUnsentKeys;
     synchronized (earlier) {
       earlierKeys = new HashSet<>(earlier.keys);
       checkedKeys = new HashSet<>(earlierKeys);
       checkedKeys.removeAll(earlier.uncheckedKeys);
       earlierLargePart = earlier.largePart;
       hadFurtherKeys = earlier.hasFurtherKeys;
+      hadUnsentKeys = earlier.hasUnsentKeys;
     }
     synchronized (this) {
       addKeys(checkedKeys);
       addRelatedKeys(earlierKeys.stream().filter(key -> !checkedKeys.contains(key)).toList());
       addKeys(earlierLargePart);
       hasFurtherKeys |= hadFurtherKeys;
+      hasUnsentKeys |= hadUnsentKeys;
     }
   }
 
@@ -94,8 +100,12 @@ final class SnapshotKeys {
       ownKeys.forEach(otherKeys::remove);
       relatedKeys = List.copyOf(otherKeys);
     }
-    boolean isContinuation = hasFurtherKeys || !(largePart.isEmpty() || largePart.equals(ownKeys));
-    addCheckedKeys(ownKeys);
+    boolean isContinuation =
+        hasFurtherKeys || hasUnsentKeys || !(largePart.isEmpty() || largePart.equals(ownKeys));
+    addKeys(ownKeys);
+    if (!uncheckedKeys.isEmpty()) {
+      ownKeys.forEach(uncheckedKeys::remove);
+    }
     return new ReadSet(position, checkpoint, ownKeys, relatedKeys, isContinuation, maxGrantIndex);
   }
 }

@@ -20,6 +20,7 @@ import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.StockService;
 import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.protocol.Limits;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -233,6 +234,22 @@ class DatabaseValidationTest {
       waitUntilChecksResume();
 
       assertSerializationFailure(() -> readQuantity(report, 1, 0));
+    }
+  }
+
+  @Test
+  void manyQueriesOfOneSnapshotIgnoreAnUnrelatedRecord() throws Exception {
+    writer.prepareUpdate(1, 7);
+    readIdleRow();
+    try (Connection report = reader.dataSource.getConnection()) {
+      if (engine != Engine.SQLITE) {
+        report.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      }
+      report.setAutoCommit(false);
+
+      for (int index = 0; index < 2 * Limits.MAX_RELATED_KEY_COUNT; index++) {
+        assertThat(readQuantity(report, 100 + index, 0)).isZero();
+      }
     }
   }
 

@@ -54,7 +54,8 @@ final class EndedSnapshotTest extends UndecidedWriteTest {
           queryString(reader, QUERY);
           Blob content;
           try (Statement statement = reader.createStatement();
-              ResultSet rows = statement.executeQuery("SELECT content FROM document WHERE id = 1")) {
+              ResultSet rows =
+                  statement.executeQuery("SELECT content FROM document WHERE id = 1")) {
             rows.next();
             content = rows.getBlob(1);
           }
