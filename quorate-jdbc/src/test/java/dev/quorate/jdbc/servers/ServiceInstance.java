@@ -39,6 +39,7 @@ public final class ServiceInstance implements AutoCloseable {
       (method, arguments, invocation) -> invocation.call();
   private volatile long lastBranchId;
   private boolean ignoresCluster;
+  private CompletableFuture<Void> resumption = new CompletableFuture<>();
   private CompletableFuture<?> clusterDelivery = CompletableFuture.completedFuture(null);
 
   public ServiceInstance(
@@ -112,9 +113,11 @@ public final class ServiceInstance implements AutoCloseable {
     clusterDelivery.join();
   }
 
-  /** The leader repeats the batches that were left unanswered. */
+  /** Also delivers the unanswered batches, which the leader does not repeat in time. */
   public synchronized void resumeClusterDeliveries() {
     ignoresCluster = false;
+    resumption.complete(null);
+    resumption = new CompletableFuture<>();
   }
 
   /** Delivers {@code batch} as a leader would, without the cluster's knowledge. */
@@ -208,7 +211,7 @@ public final class ServiceInstance implements AutoCloseable {
 
   private synchronized CompletableFuture<PhaseTwoReport> receiveBatch(PhaseTwoBatch batch) {
     if (ignoresCluster) {
-      return new CompletableFuture<>();
+      return resumption.thenCompose(ignored -> receiveBatch(batch));
     }
     CompletableFuture<PhaseTwoReport> delivery = applyBatch(batch).thenApply(this::recordConflicts);
     clusterDelivery = delivery;

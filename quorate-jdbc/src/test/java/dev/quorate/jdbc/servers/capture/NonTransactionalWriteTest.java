@@ -94,6 +94,8 @@ final class NonTransactionalWriteTest extends EngineTest {
   @ValueSource(
       ints = {Connection.TRANSACTION_READ_COMMITTED, Connection.TRANSACTION_REPEATABLE_READ})
   void newTriggerDoesNotFireForPreparedStatement(int isolationLevel) throws SQLException {
+    // The refusal starts the undo of the earlier updates, which fires the trigger.
+    wrapped.getInstance().stopClusterDeliveries();
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,
@@ -106,7 +108,8 @@ final class NonTransactionalWriteTest extends EngineTest {
           assertThatThrownBy(() -> executeSql(connection, UPDATE))
               .hasMessageContaining("audit_stock");
         });
-    assertLedgerIsUnchanged(); // The undo of the earlier updates fires it.
+    assertLedgerIsUnchanged();
+    wrapped.getInstance().resumeClusterDeliveries();
     wrapped.rollBack(transaction);
   }
 
