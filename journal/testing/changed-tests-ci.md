@@ -36,8 +36,17 @@ A busy machine can cause that in any test. With half of the replies delayed by 1
 
 `ServiceInstance` now returns such a check only with its reply, so only an interceptor can cause an outage. No assertion changed. The tests of outages use an interceptor or their own cluster.
 
-An agent also paused threads at random method entries, for 1 to 150 ms. The newest concurrent tests and the concurrent `@ExpectedToFail` tests of the JDBC wrapper and the starter passed 1 to 9 such runs each.
+The first gap has no `@ExpectedToFail` test, because one would pass by chance whenever its query timed out or its cached definition expired.
+
+An agent also paused threads at random method entries, for 1 to 150 ms. The newest concurrent tests and the concurrent `@ExpectedToFail` tests of the JDBC wrapper and the starter passed 1 to 10 such runs each.
 The older tests' branches on the outcome of a race were read, and none was wrong.
 
 **Second reading.** `PostgresqlPreparedTest` only gained a wait, so it is as strict as before. So is `QueueTicketTest`: each of its two deadlock tests accepts either victim, as the former test did,
 and they keep every assertion on the rows. The victim's error must now also have the SQLSTATE 40001, and each branch has a test that normally takes it.
+
+## `NonTransactionalWriteTest#newTriggerDoesNotFireForPreparedStatement`
+
+It failed once in CI on a busy machine, and the test was wrong. The refusal rolls the transaction back, so the undo of the earlier updates fired the trigger in a race with the assertion on the ledger.
+With a pause of 1.5 s before that assertion, 10 of 10 cases failed. The test now holds phase two until after it, and 10 of 10 pass with that pause. No assertion changed.
+
+The first attempt timed out, because `resumeClusterDeliveries` relied on the leader to repeat an unanswered batch, which it did not within 60 s. It now delivers those batches itself, which also closes a race in `LostConnectionTest`.
