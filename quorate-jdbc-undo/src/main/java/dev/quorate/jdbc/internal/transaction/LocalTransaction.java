@@ -310,7 +310,7 @@ public final class LocalTransaction {
   }
 
   public SavepointStep setSavepoint(int savepointId, @Nullable String name) throws SQLException {
-    SavepointStep savepoint = new SavepointStep(this, savepointId, name);
+    SavepointStep savepoint = new SavepointStep(this, holder, savepointId, name);
     runStep(savepoint, false);
     return savepoint;
   }
@@ -326,13 +326,6 @@ public final class LocalTransaction {
     } catch (SQLException failure) {
       abortCause = abortCause == null ? cause : abortCause;
       throw failure;
-    }
-  }
-
-  /** InnoDB ends its snapshot if the savepoint precedes the transaction's first use of a table. */
-  void recordSavepointRollback() {
-    if (participant.sessions().getDialect().locksBeyondSnapshot()) {
-      holder.recordSnapshotEnd();
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A savepoint in the database transaction and in its undo record. Global locks stay held. */
 public final class SavepointStep implements Step, Savepoint {
   private final LocalTransaction owner;
+  private final SessionHolder holder;
   private final int savepointId;
   private final @Nullable String name;
 
@@ -20,8 +21,13 @@ public final class SavepointStep implements Step, Savepoint {
   private final int eventCount;
   private int statementCount;
 
-  SavepointStep(LocalTransaction owner, int savepointId, @Nullable String name) {
+  /** InnoDB ends its snapshot at a rollback to a savepoint that precedes every use of a table. */
+  private boolean mayPrecedeSnapshot;
+
+  SavepointStep(
+      LocalTransaction owner, SessionHolder holder, int savepointId, @Nullable String name) {
     this.owner = owner;
+    this.holder = holder;
     this.savepointId = savepointId;
     this.name = name;
     sql = "SAVEPOINT quorate_" + savepointId;
@@ -59,6 +65,9 @@ public final class SavepointStep implements Step, Savepoint {
     // A later error would end the count, and leave the earlier writes in effect.
     capture.getSession().getWriteCounter().scheduleVerification();
     capture.getSession().executeUpdate(new SqlBuilder(sql));
+    mayPrecedeSnapshot =
+        capture.getSession().getDialect().locksBeyondSnapshot()
+            && !holder.getSnapshotValidation().isSnapshotOpen();
     BranchState branch = capture.getBranch();
     statementCount = branch == null ? 0 : branch.getUndoRecord().statements().size();
   }
@@ -103,7 +112,9 @@ public final class SavepointStep implements Step, Savepoint {
       capture.getSession().executeUpdate(new SqlBuilder(verb + sql));
       if (isRollback) {
         capture.getSession().getDefinitionLocks().clearLocks();
-        owner.recordSavepointRollback();
+        if (mayPrecedeSnapshot) {
+          holder.recordSnapshotEnd();
+        }
       }
       BranchState branch = capture.getBranch();
       if (isRollback && branch != null) {

@@ -146,7 +146,7 @@ public final class SnapshotValidation {
     return ignoredWriter == null || (context != null && context.hasSameTransaction(ignoredWriter));
   }
 
-  private boolean isSnapshotOpen() {
+  boolean isSnapshotOpen() {
     return takenSnapshot != null && holder.isSnapshotOpen(takenSnapshot);
   }
 }

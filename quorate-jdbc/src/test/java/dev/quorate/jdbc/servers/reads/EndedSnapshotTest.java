@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.servers.reads;
 
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
@@ -37,6 +38,24 @@ final class EndedSnapshotTest extends UndecidedWriteTest {
           GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 99 WHERE id = 1");
 
           assertSerializationFailure(() -> queryString(reader, QUERY));
+          wrapped.rollBack(writer);
+        });
+  }
+
+  @Test
+  void keysStayValidAfterARollbackToASavepointThatFollowsTheSnapshot() throws Exception {
+    assumeTrue(engine != Engine.SQLITE);
+    createStock();
+
+    runInTransaction(
+        reader -> {
+          queryString(reader, QUERY); // It loads the table's definition.
+          reader.commit();
+          queryString(reader, QUERY);
+          reader.rollback(reader.setSavepoint());
+          GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 99 WHERE id = 1");
+
+          assertThat(queryString(reader, QUERY)).isEqualTo("10");
           wrapped.rollBack(writer);
         });
   }
