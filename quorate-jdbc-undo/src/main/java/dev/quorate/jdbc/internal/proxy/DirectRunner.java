@@ -82,6 +82,7 @@ record DirectRunner(
   }
 
   private Execution runCommittingStatement() throws SQLException {
+    getHolder().prepareIsolationChange(); // It may be DO or EXECUTE.
     Execution execution =
         getDialect().canProcedureCommitCaller()
             ? getConnection().getMysqlCommandRunner().runCommand(this, commands.get(0).sql())

@@ -341,6 +341,7 @@ public final class LogicalConnection {
   /** Returns the physical connection for {@code unwrap}, and keeps it until this one closes. */
   Connection exposePhysicalConnection() throws SQLException {
     runPostponedDebit();
+    holder.prepareIsolationChange();
     holder.markSessionModified();
     return beginPhysicalUse("its connection was unwrapped");
   }

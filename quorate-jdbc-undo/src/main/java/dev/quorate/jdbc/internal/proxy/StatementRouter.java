@@ -191,6 +191,7 @@ record StatementRouter(
               ? executeWrites(statements, commands, usedNames, isBatch)
               : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
     } catch (SQLException failure) {
+      holder.recordStatementFailure(effects);
       if (isEarlyRelease) {
         connection.getTransaction().getLog().discardSteps("it failed to release a session lock");
       }

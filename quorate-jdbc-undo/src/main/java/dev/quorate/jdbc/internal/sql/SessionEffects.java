@@ -30,6 +30,8 @@ public record SessionEffects(
     CHANGES_SETTING,
     /** It changes a setting relative to another, or a variable whose name is no single word. */
     CHANGES_STATE_IRREVERSIBLY,
+    /** It may change the session's isolation level in another way than by its own SET. */
+    CHANGES_ISOLATION,
     GENERATES_KEY,
     READS_GENERATED_KEY,
     /** It calls PostgreSQL's {@code lastval()}, which names no sequence. */
@@ -46,6 +48,7 @@ public record SessionEffects(
       Pattern.compile("get_lock|release_(?:lock|all_locks)|pg_(?:try_)?advisory_(?:un)?lock.*");
   private static final Pattern STATE_FUNCTION =
       Pattern.compile("set_config|get_lock|pg_(?:try_)?advisory_lock(?:_shared)?");
+  private static final Pattern ISOLATION = Pattern.compile("(?i)isolation");
 
   public static SessionEffects createEffects(Kind... kinds) {
     return new SessionEffects(Set.of(kinds), Set.of(), Set.of(), Set.of());
@@ -98,6 +101,10 @@ public record SessionEffects(
       } else if (tokens.isIdentifier(index)) {
         effects.addWord(tokens, index, isBody);
       }
+      if ((precedesSetTarget && isBody && isIsolationTarget(tokens, index + 1))
+          || mayChangeIsolationWithoutSet(tokens, index)) {
+        effects.kinds.addAll(Set.of(Kind.CHANGES_ISOLATION, Kind.CHANGES_STATE));
+      }
       if (isInSet
           && effects.hasKind(Kind.CHANGES_SETTING)
           && tokens.isSymbol(index, "@")
@@ -111,6 +118,11 @@ public record SessionEffects(
       effects.kinds.add(Kind.CHANGES_SETTING);
     }
     return NONE.addEffects(effects);
+  }
+
+  /** Returns false for the statement's own SET, whose text shows whether it sets the level. */
+  public boolean mayChangeIsolation() {
+    return hasKind(Kind.CHANGES_ISOLATION) || hasKind(Kind.CALLS_UNKNOWN_CODE);
   }
 
   public boolean hasKind(Kind kind) {
@@ -202,6 +214,38 @@ public record SessionEffects(
       }
     }
     return tokens.isKeyword(0, "SELECT", "WITH", "UPDATE", "DELETE");
+  }
+
+  /** Returns whether the target of a SET, which starts at {@code index}, is the session's level. */
+  private static boolean isIsolationTarget(Tokens tokens, int index) {
+    int nameIndex = index;
+    while (tokens.isSymbol(nameIndex, "@") || tokens.isKeyword(nameIndex, "SESSION", "LOCAL")) {
+      nameIndex++;
+    }
+    return tokens.isKeyword(nameIndex, "TRANSACTION", "CHARACTERISTICS")
+        || foldLastName(tokens, nameIndex).matches("(?:tx|(?:default_)?transaction)_isolation");
+  }
+
+  /** Returns the last part of the qualified name at {@code index}, or "" if none starts there. */
+  private static String foldLastName(Tokens tokens, int index) {
+    int lastIndex = tokens.isSymbol(index + 1, ".") ? index + 2 : index;
+    return tokens.isIdentifier(lastIndex) ? foldWord(tokens, lastIndex) : "";
+  }
+
+  /** Matches PostgreSQL's RESET, DISCARD, {@code set_config} and update of {@code pg_settings}. */
+  private static boolean mayChangeIsolationWithoutSet(Tokens tokens, int index) {
+    if (tokens.isKeyword(index, "RESET", "DISCARD")) {
+      return tokens.isKeyword(index + 1, "ALL", "DEFAULT_TRANSACTION_ISOLATION");
+    } else if (tokens.isKeyword(index, "UPDATE")) {
+      return foldLastName(tokens, index + 1).equals("pg_settings");
+    } else if (!tokens.isSymbol(index + 1, "(")
+        || !tokens.isIdentifier(index)
+        || !foldWord(tokens, index).equals("set_config")) {
+      return false;
+    }
+    boolean hasLiteralName =
+        tokens.hasType(index + 2, Token.Type.STRING) && tokens.isSymbol(index + 3, ",");
+    return !hasLiteralName || ISOLATION.matcher(tokens.getToken(index + 2).text()).find();
   }
 
   private static boolean isUserVariable(Tokens tokens, int index) {

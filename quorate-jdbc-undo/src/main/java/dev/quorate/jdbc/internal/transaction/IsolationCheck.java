@@ -13,7 +13,8 @@ import java.util.Map;
 
 /**
  * Asks the server once for the isolation level of each physical connection, because its default can
- * change and a driver can report a cached level. Thread-safe.
+ * change and a driver can report a cached level. It asks again after a borrower may have changed
+ * the level. Thread-safe.
  */
 final class IsolationCheck {
   private static final String POSTGRESQL_SQL =
@@ -55,10 +56,31 @@ final class IsolationCheck {
             session.getDialect().locksBeyondSnapshot() ? MYSQL_SQL : POSTGRESQL_SQL,
             row -> String.valueOf(row.getString(2)).toLowerCase(Locale.ROOT).replace('-', ' '));
     int expectedLevel = participant.poolDefaults().isolationLevel();
-    if (names.stream().anyMatch(name -> LEVELS_BY_NAME.getOrDefault(name, -1) != expectedLevel)) {
+    if (names.contains("read uncommitted")
+        && expectedLevel != Connection.TRANSACTION_READ_UNCOMMITTED
+        && session.getDialect().canReadUncommitted()) {
+      restorePoolLevel(participant, session); // Treating this level as unknown does not suffice.
+    } else if (names.stream()
+        .anyMatch(name -> LEVELS_BY_NAME.getOrDefault(name, -1) != expectedLevel)) {
       participant.hasSqlSetIsolation().set(true);
     }
     checkedConnections.put(driverConnection, true);
+  }
+
+  /** Precedes the return of {@code session}, and makes its next borrower check it again. */
+  void invalidateSession(Session session) {
+    try {
+      checkedConnections.invalidate(findDriverConnection(session.getConnectionForSettings()));
+    } catch (SQLException closed) {
+      checkedConnections.invalidateAll(); // The pool's handle no longer identifies the connection.
+    }
+  }
+
+  /** Ends READ UNCOMMITTED on {@code session}, which must have no open transaction. */
+  static void restorePoolLevel(Participant participant, Session session) throws SQLException {
+    // The first call keeps a driver that caches the level from skipping the second.
+    session.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+    session.getConnection().setTransactionIsolation(participant.poolDefaults().isolationLevel());
   }
 
   /** Some pools unwrap {@code Connection} to a handle that differs for each borrow. */

@@ -79,6 +79,12 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private boolean hasLostState;
   private boolean hasChangedOpenIsolation;
 
+  /** Whether the next borrower of each physical connection must check its isolation level. */
+  private boolean mayChangeIsolation;
+
+  /** Whether a failed statement may have changed the level, although the session is unmodified. */
+  private boolean hasFailedIsolationChange;
+
   /** Whether a statement of the open transaction may have set the last generated key. */
   private boolean mayHaveGeneratedKey;
 
@@ -375,7 +381,26 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   @Override
   public boolean isIsolationUncertain() {
-    return hasChangedOpenIsolation || (isSessionModified && participant.hasSqlSetIsolation().get());
+    return hasChangedOpenIsolation
+        || hasFailedIsolationChange
+        || (isSessionModified && participant.hasSqlSetIsolation().get());
+  }
+
+  /** Precedes a statement or an unwrap that may change the session's isolation level. */
+  public void prepareIsolationChange() {
+    mayChangeIsolation = true;
+  }
+
+  /** Follows a failed statement, whose changes of settings only PostgreSQL reverts. */
+  public void recordStatementFailure(SessionEffects effects) {
+    hasFailedIsolationChange |=
+        effects.mayChangeIsolation()
+            && session != null
+            && !participant.sessions().getDialect().hasTransactionalSettings();
+  }
+
+  private boolean isIsolationTrusted() {
+    return !hasFailedIsolationChange && !participant.hasSqlSetIsolation().get();
   }
 
   /** Returns whether a query can see a write whose marks have not been granted. */
@@ -438,7 +463,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   public boolean hasStatementSnapshots() {
     return isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
         && !isSessionModified
-        && !participant.hasSqlSetIsolation().get()
+        && isIsolationTrusted()
         && participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
@@ -446,7 +471,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   public boolean hasRepeatableReads() {
     return isolationLevel == Connection.TRANSACTION_REPEATABLE_READ
         && !isSessionModified
-        && !participant.hasSqlSetIsolation().get()
+        && isIsolationTrusted()
         && hasServer();
   }
 
@@ -479,8 +504,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         && !current.isWriting()
         && !isSessionModified
         && (current.getDialect().getSingleWriter().isPresent()
-            || (isolationLevel == Connection.TRANSACTION_REPEATABLE_READ
-                && !participant.hasSqlSetIsolation().get()));
+            || (isolationLevel == Connection.TRANSACTION_REPEATABLE_READ && isIsolationTrusted()));
   }
 
   /** Returns whether the next query reads the same database snapshot as {@code read}. */
@@ -600,6 +624,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   /** Precedes every statement of the application. */
   public void prepareStatementUse(SessionEffects effects) throws SQLException {
     readsGeneratedKey = effects.hasKind(SessionEffects.Kind.READS_GENERATED_KEY);
+    mayChangeIsolation |= effects.mayChangeIsolation();
     lastKey.checkRead(effects, this);
     mayHaveGeneratedKey =
         (mayHaveGeneratedKey && isInTransaction())
@@ -744,16 +769,15 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     }
     participant.poolQueue().recordReturn();
     try (current) {
+      if (mayChangeIsolation && hasServer()) {
+        participant.queryValidator().getIsolationCheck().invalidateSession(current);
+      }
       while (!cursors.isEmpty()) {
         cursors.remove(cursors.size() - 1).closeCursor();
       }
       current.rollback();
       if (hasSetReadUncommitted) {
-        // The first call keeps a driver that caches the level from skipping the second.
-        current.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
-        current
-            .getConnection()
-            .setTransactionIsolation(participant.poolDefaults().isolationLevel());
+        IsolationCheck.restorePoolLevel(participant, current);
       }
       if (!namespace.equals(borrowedNamespace)) {
         current.getDialect().restoreNamespace(current.getConnection(), borrowedNamespace);
@@ -773,6 +797,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       namespace = Objects.requireNonNullElse(initialNamespace, namespace);
       isSessionModified = false;
       hasSetReadUncommitted = false;
+      hasFailedIsolationChange = false;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers.sessions;
 
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 /** pgJDBC queries the catalog for a result's metadata, which must leave no transaction open. */
 @EnumSource(value = Engine.class, names = "POSTGRESQL")
@@ -44,5 +47,33 @@ final class DriverTransactionTest extends EngineTest {
       assertThat(queryString(connection, QUERY + 2)).isEqualTo("25");
       transaction.commit();
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rollbackUndoesWriteOnConnectionThatWasUnwrappedBeforeCommit() throws SQLException {
+    createStock();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      Connection driverConnection = (Connection) connection.unwrap(PGConnection.class);
+      connection.commit();
+      executeSql(driverConnection, "UPDATE stock SET quantity = 99 WHERE id = 1");
+      connection.rollback();
+    }
+    assertThat(database.queryRows(QUERY + 1)).containsExactly("10");
+  }
+
+  @Test
+  void rollbackUndoesWriteOnConnectionThatIsUnwrappedAgainAfterCommit() throws SQLException {
+    createStock();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      assertThat(connection.unwrap(PGConnection.class)).isNotNull();
+      connection.commit();
+      Connection driverConnection = (Connection) connection.unwrap(PGConnection.class);
+      executeSql(driverConnection, "UPDATE stock SET quantity = 99 WHERE id = 1");
+      connection.rollback();
+    }
+    assertThat(database.queryRows(QUERY + 1)).containsExactly("10");
   }
 }
