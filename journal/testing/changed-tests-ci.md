@@ -50,3 +50,6 @@ It failed once in CI on a busy machine, and the test was wrong. The refusal roll
 With a pause of 1.5 s before that assertion, 10 of 10 cases failed. The test now holds phase two until after it, and 10 of 10 pass with that pause. No assertion changed.
 
 The first attempt timed out, because `resumeClusterDeliveries` relied on the leader to repeat an unanswered batch, which it did not within 60 s. It now delivers those batches itself, which also closes a race in `LostConnectionTest`.
+
+The same pause was then injected into the 52 JDBC tests that use the database between a failure and their rollback, on PostgreSQL and MariaDB.
+Only `PostgresqlDefinitionTest#preparedWriteIsRefusedBeforeNewTriggerFires` failed too, in 2 of 2 cases. With the same change, 10 of 10 pass. These two changes have had no second reader.

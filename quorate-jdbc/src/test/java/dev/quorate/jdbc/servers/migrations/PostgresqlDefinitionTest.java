@@ -83,6 +83,8 @@ public final class PostgresqlDefinitionTest extends EngineTest {
     SqlWrite write =
         new SqlWrite(
             "UPDATE stock SET quantity = quantity + 1 WHERE id = ?", List.of(List.of(1)), false);
+    // The refusal starts the undo of the earlier writes, which would fire the trigger.
+    wrapped.getInstance().stopClusterDeliveries();
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,
@@ -100,6 +102,7 @@ public final class PostgresqlDefinitionTest extends EngineTest {
         });
     assertThat(database.queryRows("SELECT 1 FROM calls WHERE is_called")).isEmpty();
     database.execute("DROP TRIGGER counter ON stock");
+    wrapped.getInstance().resumeClusterDeliveries();
     wrapped.rollBack(transaction);
   }
 
