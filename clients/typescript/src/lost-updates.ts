@@ -42,9 +42,13 @@ const INDIRECT_WRITE_SQL = `
   UNION ALL SELECT FROM pg_catalog.pg_constraint
   WHERE conrelid = $1 AND contype = 'f' AND confupdtype NOT IN ('a', 'r') AND conkey && CAST($2 AS smallint[])`;
 
-/** The session's number of updated rows of table `$1`. An insert does not change it. */
-const UPDATE_COUNT_SQL =
-  "SELECT CAST(pg_catalog.pg_stat_get_xact_tuples_updated($1) AS text) AS update_count";
+/**
+ * The session's number of updated rows of table `$1`. An insert does not change it. It returns no
+ * row for a partition, into which the branch may have inserted through the parent.
+ */
+const UPDATE_COUNT_SQL = `
+  SELECT CAST(pg_catalog.pg_stat_get_xact_tuples_updated($1) AS text) AS update_count
+  WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = $1)`;
 
 /** The part of a query's configuration in `pg` that the check uses. */
 export interface QueryConfig {

@@ -126,7 +126,9 @@ export class RowStatement {
     const whereIndex = this.#findToken(["where"], 0);
     const endIndex = this.#findToken(CLAUSE_KEYWORDS, whereIndex);
     const termCount = this.tokens.filter((token) => token === "and").length + 1;
+    const limit = this.tokens[endIndex + 1] ?? "";
     return this.tokens[0] === "select" &&
+      (!limit.startsWith("$") || Number(this.#getValue(limit)) >= 1) &&
       equalities.size === termCount &&
       !this.tokens.includes("only") &&
       LOOKUP_SUFFIX.test(this.tokens.slice(endIndex).join(" "))

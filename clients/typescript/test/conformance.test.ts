@@ -745,6 +745,29 @@ test("an upsert after an empty result commits if it loses nothing", async () => 
   assert.equal(await findFailure(fractionStatements), "a commit");
 });
 
+test("an empty result is recorded only if its bound limit is positive", async () => {
+  for (const limit of [0, 1]) {
+    await createItem("int", "1");
+    const { failure } = await observeRun("global", async (pool) => {
+      await pool.query(`${ABSENT_ITEM_SQL} LIMIT $1`, [limit]);
+      await observer.query(INSERT_ITEM_SQL);
+      await pool.query(UPSERT_ITEM_SQL);
+    });
+    assert.match(failure ?? "a commit", limit === 0 ? /^a commit$/ : /transaction has inserted/);
+  }
+});
+
+test("an upsert of a partition commits after an own insert through its parent", async () => {
+  await createItem("int", "1");
+  await observer.query(`
+    CREATE TABLE item_parent (LIKE item) PARTITION BY RANGE (id);
+    ALTER TABLE item_parent ATTACH PARTITION item DEFAULT`);
+  const insertSql = INSERT_ITEM_SQL.replace("item", "item_parent");
+  const failure = await findFailure([ABSENT_ITEM_SQL, insertSql, UPSERT_ITEM_SQL]);
+  await observer.query("DROP TABLE item_parent");
+  assert.equal(failure, "a commit");
+});
+
 const KNOWN_ISSUE = { todo: "expected to fail; see docs/reference/known-issues.md" };
 
 for (const writeSql of [

@@ -18,4 +18,7 @@
 
 **Cost.** One catalog query in 10 s for each routine or uncommon function that a statement calls alone after a read, and one round trip for a checked call.
 
+**Regressions.** A model found two. On PostgreSQL, a procedure that handles a missing privilege failed with 42501, because the check's query ran outside its handler. A routine with a handler is no longer checked; see `procedureWithExceptionHandlerIsNotChecked`.
+On MySQL, the catalog query sets `ROW_COUNT()` to -1 for the procedure's first statement. That remains, because only that query can show whether the body reads it.
+
 **Open.** `laterStatementOfProcedureIsChecked` is expected to fail. The [guide](../../../docs/guides/prepared.md#lost-updates) lists the other routines that are not checked.

@@ -64,7 +64,7 @@ final class AbsentRowCheck {
   /** Follows the execution of {@code statement}, whose driver has returned {@code result}. */
   void checkResult(Statement statement, @Nullable Object result) throws SQLException {
     if (initialUpdatedRowCount < 0) {
-      checkUpdateCounts(listUpdateCounts(statement, result));
+      checkUpdateCounts(statement, listUpdateCounts(statement, result));
       return;
     }
     long otherRowCount =
@@ -78,16 +78,31 @@ final class AbsentRowCheck {
 
   /**
    * MySQL counts a changed row as 2, and an unchanged one as 0 or, like an inserted one, as 1. At
-   * REPEATABLE READ, the unchanged one stays outside the branch's snapshot.
+   * REPEATABLE READ, the unchanged one stays outside the branch's snapshot. The query for that sets
+   * {@code ROW_COUNT()} to 1, so it is omitted unless that is the last of {@code updateCounts}.
    */
-  private void checkUpdateCounts(long[] updateCounts) throws SQLException {
+  private void checkUpdateCounts(Statement statement, long[] updateCounts) throws SQLException {
+    if (updateCounts.length != executions.size()) {
+      return;
+    }
+    boolean hasLoadedWarnings = false;
     for (Candidate candidate : candidates) {
       int index = candidate.executionIndex();
-      if (updateCounts.length == executions.size()
-          && countRows(executions.get(index)) == 1
-          && updateCounts[index] >= 0
-          && (updateCounts[index] != 1 || !candidate.update().isVisibleInSnapshot(connection))) {
+      if (countRows(executions.get(index)) != 1 || updateCounts[index] < 0) {
+        continue;
+      }
+      if (updateCounts[index] != 1) {
         checkCandidate(candidate);
+      } else if (updateCounts[updateCounts.length - 1] == 1) {
+        if (!hasLoadedWarnings) {
+          // Connector/J loads the warnings on demand and retains them. The query clears the
+          // server's.
+          statement.getWarnings();
+          hasLoadedWarnings = true;
+        }
+        if (!candidate.update().isVisibleInSnapshot(connection)) {
+          checkCandidate(candidate);
+        }
       }
     }
   }

@@ -59,6 +59,19 @@ record BoundStatement(
     return Map.copyOf(key);
   }
 
+  /**
+   * Returns {@link RowStatement#isLookup}, unless its limit is a parameter that may be 0. That is
+   * the only parameter of a lookup outside its conditions.
+   */
+  boolean isLookup() {
+    int limitIndex =
+        1 + (int) shape.conditions().values().stream().filter(key -> key.sql().equals("?")).count();
+    return shape.isLookup()
+        && (!parameters.containsKey(limitIndex)
+            || (findKeyValue(new RowStatement.Constant("?", limitIndex)) instanceof Number limit
+                && limit.longValue() > 0));
+  }
+
   /** Returns null unless the text of the value identifies it. */
   private @Nullable Object findKeyValue(RowStatement.Constant constant) {
     if (!constant.sql().equals("?")) {

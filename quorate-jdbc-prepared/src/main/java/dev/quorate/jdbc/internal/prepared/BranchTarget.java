@@ -688,19 +688,15 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   }
 
   /**
-   * Applies only to MySQL. After a result set, the verification is deferred, because it would break
-   * streaming and {@code FOUND_ROWS()}.
+   * Applies only to MySQL. The verification is deferred, because its query would break streaming,
+   * and replace the warnings, {@code ROW_COUNT()} and {@code FOUND_ROWS()}.
    */
   private @Nullable Object runReadOnlyInAutoCommit(StatementEffects effects, Execution execution)
       throws SQLException {
     if (readOnlyWriteCount < 0 && !effects.readsDiagnostics() && !getSession().isExposed()) {
       readOnlyWriteCount = database.dialect.countWrites(getConnection());
     }
-    Object result = execution.runStatement();
-    if (!(result instanceof ResultSet) && !Boolean.TRUE.equals(result)) {
-      verifyReadOnlyRoutines();
-    }
-    return result;
+    return execution.runStatement();
   }
 
   /** Fails the branch if a routine has written since {@link #readOnlyWriteCount} was set. */

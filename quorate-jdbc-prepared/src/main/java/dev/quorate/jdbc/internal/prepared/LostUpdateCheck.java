@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,6 +118,11 @@ final class LostUpdateCheck {
   private boolean isExposed;
   private boolean hasCalledUnknownCode;
 
+  /**
+   * If true, the connection of {@link #readCommittedValues} may see rows that the branch cannot.
+   */
+  private boolean hasChangedSettings;
+
   /** See {@link PreparedDialect#skipsLockedRows}. */
   private volatile boolean skipsLockedRows;
 
@@ -169,13 +175,15 @@ final class LostUpdateCheck {
 
     /** Follows a call of {@code next} that has returned false. */
     void recordEndOfResult() {
-      if (moveCount != 1 || !isUnread || !query.shape().isLookup() || protectsReads) {
+      if (moveCount != 1 || !isUnread || !query.isLookup() || protectsReads) {
         return;
       }
       RowKey key = new RowKey(query.formatTable(), query.formatKey());
       Set<String> columns = normalizeNames(query.shape().columns());
       synchronized (LostUpdateCheck.this) {
-        if (position.rollbackCount() != rollbackCount || key.values().isEmpty()) {
+        if (position.rollbackCount() != rollbackCount
+            || key.values().isEmpty()
+            || hasChangedSettings) {
           return;
         }
         absentRows.put(key, new AbsentRow(columns, position.writeCount(), readRowCount));
@@ -317,6 +325,13 @@ final class LostUpdateCheck {
       if (effects.access().mayWrite()) {
         writeScope = StatementScope.createScope(sql, executions);
         hasCalledUnknownCode |= effects.access() == StatementEffects.Access.UNKNOWN;
+        if (executions.isEmpty() || sql.isEmpty()) {
+          forgetAbsentRows(writeScope); // The branch itself may insert them.
+        }
+      }
+      if (!effects.settingChanges().isEmpty()) {
+        hasChangedSettings = true;
+        absentRows.clear();
       }
       if (effects.changesSession()) {
         rows.clear();
@@ -445,7 +460,19 @@ final class LostUpdateCheck {
       row.values.forEach(rowKey::putIfAbsent);
       row.values.keySet().removeIf(column -> query.mayReturnValue(row.table, rowKey, column));
     }
-    absentRows.keySet().removeIf(key -> query.mayAccessRow(key.table(), key.values()));
+    forgetAbsentRows(query);
+  }
+
+  /** Scans the SQL of {@code statement} once for each table, and not for each row. */
+  private void forgetAbsentRows(StatementScope statement) {
+    Map<String, Predicate<Map<String, String>>> filtersByTable = new HashMap<>();
+    absentRows
+        .keySet()
+        .removeIf(
+            key ->
+                filtersByTable
+                    .computeIfAbsent(key.table(), statement::createKeyFilter)
+                    .test(key.values()));
   }
 
   /**

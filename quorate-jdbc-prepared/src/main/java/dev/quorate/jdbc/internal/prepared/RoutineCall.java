@@ -40,6 +40,8 @@ record RoutineCall(String schema, String name, List<RowStatement.Constant> argum
       Pattern.compile(
           "(?i)(?:cast \\( )?(\\?|'[^']*+'|-?\\d++(?:\\.\\d++)?|null|true|false)(?: : : \\w++| as \\w++ \\))?");
 
+  private static final Pattern EXCEPTION_HANDLER = Pattern.compile("(?i)\\bexception when\\b");
+
   /** Returns null for any other statement. */
   static @Nullable RoutineCall parseCall(String sql) {
     Matcher call = CALL.matcher(String.join(" ", RowStatement.splitTokens(sql)));
@@ -77,13 +79,17 @@ record RoutineCall(String schema, String name, List<RowStatement.Constant> argum
 
   /**
    * Returns the routine's first statement with the call's arguments, or null unless it is an update
-   * or an upsert. A later statement may not run, and locking its row first could deadlock.
+   * or an upsert. A later statement may not run, and locking its row first could deadlock. It also
+   * returns null if the routine has an exception handler, which would not cover the check's query.
    */
   @Nullable BoundStatement bindFirstWrite(
       Definition definition,
       Map<Integer, DriverCall> parameters,
       Map<String, DriverCall> settings) {
     List<String> tokens = RowStatement.splitTokens(definition.body());
+    if (EXCEPTION_HANDLER.matcher(String.join(" ", tokens)).find()) {
+      return null;
+    }
     List<String> names =
         definition.parameterNames().stream().map(RowStatement::normalizeName).toList();
     int endIndex = tokens.contains(";") ? tokens.indexOf(";") : tokens.size();

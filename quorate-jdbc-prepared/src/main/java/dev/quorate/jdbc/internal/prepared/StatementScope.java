@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.prepared;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -67,11 +68,17 @@ record StatementScope(String sql, String table, List<Map<String, String>> keys) 
     return mayAccessRow(rowTable, rowKey) && (containsName(column) || WILDCARD.matcher(sql).find());
   }
 
-  boolean mayAccessRow(String rowTable, Map<String, String> rowKey) {
-    if (table.equals(rowTable) && !SECOND_TABLE.matcher(sql).find()) {
-      return keys.stream().anyMatch(key -> mayMatchKey(key, rowKey));
+  private boolean mayAccessRow(String rowTable, Map<String, String> rowKey) {
+    return createKeyFilter(rowTable).test(rowKey);
+  }
+
+  /** Returns a test of whether the statement may access the row of {@code rowTable} with a key. */
+  Predicate<Map<String, String>> createKeyFilter(String rowTable) {
+    if (!sql.isEmpty() && table.equals(rowTable) && !SECOND_TABLE.matcher(sql).find()) {
+      return rowKey -> keys.stream().anyMatch(key -> mayMatchKey(key, rowKey));
     }
-    return containsName(rowTable.replaceFirst(".*[/.]", ""));
+    boolean mayAccessTable = sql.isEmpty() || containsName(rowTable.replaceFirst(".*[/.]", ""));
+    return rowKey -> mayAccessTable;
   }
 
   private static boolean mayMatchKey(Map<String, String> key, Map<String, String> rowKey) {

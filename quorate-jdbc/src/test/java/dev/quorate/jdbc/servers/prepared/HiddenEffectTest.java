@@ -639,6 +639,25 @@ class HiddenEffectTest extends PreparedEngineTest {
   }
 
   @Test
+  void routineOnReadOnlyConnectionOfMysqlKeepsWarnings() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute(
+        "CREATE PROCEDURE raise_warning() SIGNAL SQLSTATE '01000' SET MESSAGE_TEXT = 'low stock'");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setReadOnly(true);
+            try (Statement call = connection.createStatement()) {
+              call.execute("CALL raise_warning()");
+              assertThat((Throwable) call.getWarnings()).hasMessageContaining("low stock");
+            }
+          });
+      transaction.commit();
+    }
+  }
+
+  @Test
   void routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode() throws Exception {
     assumeTrue(engine.isMysql());
     database.execute("CREATE PROCEDURE debit_stock() " + DEBIT_SQL);
@@ -647,10 +666,12 @@ class HiddenEffectTest extends PreparedEngineTest {
           transaction.getContext(),
           connection -> {
             connection.setReadOnly(true);
-            assertThatThrownBy(() -> executeSql(connection, "CALL debit_stock()"))
-                .isInstanceOf(SQLException.class);
+            executeSql(connection, "CALL debit_stock()");
           });
+      assertThatThrownBy(transaction::commit)
+          .hasStackTraceContaining("written on a read-only connection");
     }
+    assertThat(readQuantities()).containsExactly("10", "20");
   }
 
   @Test

@@ -308,6 +308,140 @@ class LostUpdateTest extends PreparedEngineTest {
     }
   }
 
+  /** The trigger makes the insert count as an update, and only the default schema has the key. */
+  @Test
+  void upsertAfterEmptyResultInOtherSchemaCommits() throws Exception {
+    assumeTrue(!engine.isMysql());
+    String schema = database.getName() + "_tenant";
+    database.execute(
+        "CREATE SCHEMA " + schema,
+        "CREATE TABLE " + schema + ".stock (LIKE stock INCLUDING ALL)",
+        "CREATE FUNCTION debit_stock() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
+            + DEBIT_SQL
+            + "; RETURN NEW; END'",
+        "CREATE TRIGGER debit_stock AFTER INSERT ON "
+            + schema
+            + ".stock FOR EACH ROW EXECUTE FUNCTION debit_stock()");
+    for (String setting :
+        List.of(
+            "SET search_path = " + schema,
+            "SELECT set_config('search_path', '" + schema + "', false)")) {
+      assertThat(runStatements(setting, QUERY, formatUpsert(1))).as(setting).isNull();
+      waitUntilSettled();
+      database.execute("DELETE FROM " + schema + ".stock");
+    }
+    database.execute("DROP SCHEMA " + schema + " CASCADE");
+  }
+
+  @Test
+  void upsertAfterDeletionByTriggerAndOwnInsertCommits() throws Exception {
+    String deletion = "DELETE FROM stock WHERE id = 1";
+    String trigger = "CREATE TRIGGER delete_stock AFTER INSERT ON stock_removal FOR EACH ROW ";
+    database.execute("CREATE TABLE stock_removal (id INT)");
+    if (!engine.isMysql()) {
+      database.execute(
+          "CREATE FUNCTION delete_stock() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
+              + deletion
+              + "; RETURN NEW; END'");
+    }
+    database.execute(trigger + chooseSql("EXECUTE FUNCTION delete_stock()", deletion));
+    for (String isolation : List.of(DEFAULT_ISOLATION, READ_COMMITTED)) {
+      assertThat(
+              runStatements(
+                  isolation,
+                  "INSERT INTO stock_removal VALUES (1)",
+                  QUERY,
+                  "INSERT INTO stock VALUES (1, 4)",
+                  formatUpsert(1)))
+          .as(isolation)
+          .isNull();
+    }
+  }
+
+  /** Each later locking query would compare its key with every row that is still recorded. */
+  @Test
+  void ownInsertDiscardsAbsentRow() throws Exception {
+    List<String> statements = new CopyOnWriteArrayList<>();
+    instance.preparationListener = statements::add;
+    assertThat(
+            runStatements(
+                ABSENT_ROW_QUERY + " FOR UPDATE",
+                "INSERT INTO stock VALUES (3, 4)",
+                formatUpsert(3)))
+        .isNull();
+    assertThat(statements).noneMatch(sql -> sql.startsWith("SELECT 1 FROM stock"));
+  }
+
+  @Test
+  void emptyResultIsRecordedOnlyIfBoundLimitIsPositive() throws Exception {
+    for (int limit = 0; limit <= 1; limit++) {
+      int rowLimit = limit;
+      int id = 3 + limit;
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              try (PreparedStatement query =
+                  connection.prepareStatement(QUERY.replace("1", "?") + " LIMIT ?")) {
+                query.setInt(1, id);
+                query.setInt(2, rowLimit);
+                assertThat(query.executeQuery().next()).isFalse();
+              }
+              database.execute("INSERT INTO stock VALUES (" + id + ", 4)");
+              Throwable failure =
+                  catchThrowable(() -> Queries.executeSql(connection, formatUpsert(id)));
+              if (rowLimit == 0) {
+                assertThat(failure).isNull();
+              } else {
+                assertThat(failure).hasMessageContaining("another transaction has inserted");
+              }
+            });
+      }
+      waitUntilSettled();
+    }
+  }
+
+  @Test
+  void upsertAfterEmptyResultKeepsWarningsAndRowCountOfMysql() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute("ALTER TABLE stock MODIFY quantity DECIMAL(9, 0)");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            readRows(connection, ABSENT_ROW_QUERY);
+            try (Statement upsert = connection.createStatement()) {
+              upsert.executeUpdate(formatUpsert(3).replace("5", "5.25"));
+              assertThat((Throwable) upsert.getWarnings()).hasMessageContaining("Data truncated");
+            }
+            readRows(connection, QUERY.replace("1", "4"));
+            try (PreparedStatement batch =
+                connection.prepareStatement(formatUpsert(4).replace("4", "?"))) {
+              for (int id : new int[] {4, 1}) {
+                batch.setInt(1, id);
+                batch.addBatch();
+              }
+              assertThat(batch.executeBatch()).containsExactly(1, 2);
+            }
+            assertThat(Queries.queryString(connection, "SELECT ROW_COUNT()")).isEqualTo("2");
+          });
+      transaction.commit();
+    }
+  }
+
+  /** The check's locking query would fail outside the handler, as it does without a privilege. */
+  @Test
+  void procedureWithExceptionHandlerIsNotChecked() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createProcedure("set_stock", UPDATE + "; EXCEPTION WHEN insufficient_privilege THEN NULL");
+    List<String> statements = new CopyOnWriteArrayList<>();
+    instance.preparationListener = statements::add;
+    assertThat(runStatements(QUERY, "CALL set_stock(5, 1)")).isNull();
+    assertThat(statements).noneMatch(sql -> sql.matches("SELECT .* FROM stock .* FOR .*UPDATE.*"));
+    createProcedure("put_stock", UPDATE + "; IF NOT FOUND THEN RAISE EXCEPTION ''no row''; END IF");
+    assertConflict(QUERY, CONCURRENT_DEBIT, "CALL put_stock(5, 1)");
+  }
+
   @Test
   void exhaustedResultIsNoEmptyResult() throws Exception {
     try (GlobalTransaction transaction = instance.beginTransaction()) {
