@@ -207,7 +207,9 @@ final class EarlierStatements {
       return true;
     } else if (!tokens.isKeyword(typeIndex, "TABLE", "TABLES", "DOMAIN")) {
       return tokens.isKeyword(typeIndex, INERT_OBJECTS)
-          || (tokens.isKeyword(0, "ALTER") && tokens.isKeyword(tokens.size() - 3, "OWNER"));
+          || (tokens.isKeyword(0, "ALTER")
+              && tokens.isKeyword(tokens.size() - 3, "OWNER")
+              && tokens.isKeyword(tokens.size() - 2, "TO"));
     } else if (tokens.isKeyword(0, "RENAME")) {
       for (Tokens pair : definition.splitList()) {
         recordRename(

@@ -7,6 +7,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,46 @@ final class ScriptNameResolutionTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void defaultOfExistingDomainWaitsForWriter() throws Exception {
     assertScriptWaits("CREATE TABLE fresh (id price_count); INSERT INTO fresh DEFAULT VALUES");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queryInStringArgumentWaitsForWriter() throws Exception {
+    assertScriptWaits(
+        "CREATE TABLE snapshot AS SELECT query_to_xml('TABLE %other.price', true, true, '')");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queryInStringArgumentOfNewViewWaitsForWriter() throws Exception {
+    assertScriptWaits(
+        "CREATE VIEW fresh AS SELECT query_to_xml('TABLE %other.price', true, true, '') AS prices; CREATE TABLE snapshot AS SELECT prices FROM fresh");
+  }
+
+  @Test
+  void alteredViewWithOwnerColumnWaitsForWriter() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MARIADB);
+        WrappedDatabase other = new WrappedDatabase(Engine.MARIADB)) {
+      String ownSchema = wrapped.getDatabase().getName();
+      other.getDatabase().execute("CREATE TABLE price (id INT PRIMARY KEY)");
+      wrapped
+          .getDatabase()
+          .execute("CREATE TABLE report (id INT PRIMARY KEY)", "CREATE VIEW offer AS SELECT 1");
+      GlobalTransaction writer = other.beginTransaction();
+      other.execute(writer, "INSERT INTO price VALUES (9)");
+
+      try (Connection connection =
+              MigrationOverlapTest.openMigrationConnection(wrapped, Duration.ZERO);
+          Statement batch = connection.createStatement()) {
+        batch.addBatch("USE " + other.getDatabase().getName());
+        batch.addBatch("ALTER VIEW " + ownSchema + ".offer AS SELECT id AS owner FROM price");
+        batch.addBatch("INSERT INTO %1$s.report SELECT owner FROM %1$s.offer".formatted(ownSchema));
+
+        assertThatThrownBy(batch::executeBatch).hasMessageContaining("could invalidate the undo");
+      } finally {
+        other.rollBack(writer);
+      }
+    }
   }
 
   private static void assertScriptWaits(String sqlFormat) throws Exception {
