@@ -147,12 +147,19 @@ public record MigrationEffects(
     return !additions.isEmpty() || !routines.isEmpty();
   }
 
-  /** Returns whether {@code sql} may create a routine, whose body can be a string literal. */
-  public static boolean definesRoutine(String sql, SqlSyntax syntax) {
+  /** Returns whether it calls a function that runs SQL from an argument, such as crosstab. */
+  public boolean callsDynamicFunction() {
+    List<String> names = SqlEffects.listDynamicFunctions();
+    return calls.stream()
+        .anyMatch(call -> names.contains(call.name().text().toLowerCase(Locale.ROOT)));
+  }
+
+  /** Returns whether {@code sql} may create a routine or a view, whose strings can be code. */
+  public static boolean definesCode(String sql, SqlSyntax syntax) {
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
       return tokens.isKeyword(0, "CREATE")
-          && tokens.isKeyword(findTypeIndex(tokens), "FUNCTION", "PROCEDURE");
+          && tokens.isKeyword(findTypeIndex(tokens), "FUNCTION", "PROCEDURE", "VIEW");
     } catch (SQLException unsupported) {
       return true;
     }
@@ -183,6 +190,9 @@ public record MigrationEffects(
     EarlierStatements earlierStatements = new EarlierStatements(syntax);
     for (String sql : statements) {
       MigrationEffects effects = earlierStatements.extendEffects(sql, findEffects(sql, syntax));
+      if (effects.callsDynamicFunction()) {
+        effects = effects.addUnknownChange();
+      }
       if (statements.size() > 1) {
         earlierStatements.recordStatement(sql);
       }

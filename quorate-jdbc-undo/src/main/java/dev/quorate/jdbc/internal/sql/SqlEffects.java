@@ -38,6 +38,11 @@ public record SqlEffects(
       "query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat crosstab crosstab2 crosstab3 crosstab4 connectby dblink dblink_exec dblink_open dblink_fetch dblink_get_result query_to_xml_and_xmlschema table_to_xml_and_xmlschema"
           .split(" ", -1);
 
+  /** Returns the names of PostgreSQL's functions that run SQL from an argument. */
+  public static List<String> listDynamicFunctions() {
+    return List.of(DYNAMIC_FUNCTIONS);
+  }
+
   /** Returns null unless the text of {@code body} tells all of its effects. */
   public static @Nullable SqlEffects findStaticEffects(SqlBody body, SqlSyntax syntax) {
     try {

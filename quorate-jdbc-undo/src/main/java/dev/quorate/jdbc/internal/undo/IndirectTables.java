@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.Scripts;
+import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -54,7 +55,10 @@ final class IndirectTables {
         SELECT CAST('pg_catalog.pg_class' AS regclass) AS class_id, oid, relnamespace AS schema_id, relname AS name,
           relkind IN ('r', 'p') AS is_table, pg_table_is_visible(oid) AS is_visible,
           has_any_column_privilege(oid, 'SELECT, INSERT, UPDATE') AS is_accessible,
-          relkind IN ('v', 'm') OR relispartition AS grants_access, '' AS code
+          relkind IN ('v', 'm') OR relispartition AS grants_access,
+          CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_rewrite, pg_catalog.pg_proc called
+            WHERE ev_class = pg_class.oid AND called.proname = ANY (CAST(string_to_array(?, ' ') AS name[]))
+              AND strpos(CAST(ev_action AS text), concat(':funcid ', called.oid, ' ')) > 0) THEN '' END AS code
         FROM pg_catalog.pg_class WHERE relkind IN ('r', 'p', 'v', 'm') AND lower(relname) IN (TABLE candidate)
         UNION ALL SELECT CAST('pg_catalog.pg_proc' AS regclass), oid, pronamespace, proname, false,
           pg_function_is_visible(oid), true, prosecdef AND pg_get_userbyid(proowner) <> current_user,
@@ -84,7 +88,8 @@ final class IndirectTables {
    * A table, a view, a routine or a trigger.
    *
    * @param isVisible whether the session needs no schema to name it
-   * @param code its source; null if the account may not read that
+   * @param code its source; null if the account may not read that, or if it is a view that runs SQL
+   *     from a string
    * @param isAccessible whether the account itself may use it
    * @param grantsAccess whether the account needs no privilege on the objects that it uses
    * @param dependencies the qualified names of further objects that it uses
@@ -141,8 +146,8 @@ final class IndirectTables {
     for (String sql : statements) {
       boolean isCode =
           CODE_VERBS.contains(MigrationEffects.findVerb(sql, dialect.getSyntax()))
-              || (statements.size() > 1
-                  && MigrationEffects.definesRoutine(sql, dialect.getSyntax()));
+              || (statements.size() > 1 && MigrationEffects.definesCode(sql, dialect.getSyntax()))
+              || MigrationEffects.findEffects(sql, dialect.getSyntax()).callsDynamicFunction();
       code.append(isCode ? sql : Scripts.maskCommentsAndStrings(sql, dialect.getSyntax()));
       code.append(";\n");
       codeNames.addAll(extractNames(sql));
@@ -230,7 +235,11 @@ final class IndirectTables {
   private List<CatalogObject> listCandidates(Set<String> names, Source source) throws SQLException {
     if (isPostgresql) {
       return Queries.queryRows(
-          connection, POSTGRESQL_OBJECTS_SQL, this::mapObject, String.join("\n", names));
+          connection,
+          POSTGRESQL_OBJECTS_SQL,
+          this::mapObject,
+          String.join("\n", names),
+          String.join(" ", SqlEffects.listDynamicFunctions()));
     }
     List<CatalogObject> candidates = new ArrayList<>();
     for (String schema : schemas) {

@@ -43,18 +43,15 @@ final class ScriptNameResolutionTest {
     assertScriptWaits("CREATE TABLE fresh (id price_count); INSERT INTO fresh DEFAULT VALUES");
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void queryInStringArgumentWaitsForWriter() throws Exception {
-    assertScriptWaits(
-        "CREATE TABLE snapshot AS SELECT query_to_xml('TABLE %other.price', true, true, '')");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void queryInStringArgumentOfNewViewWaitsForWriter() throws Exception {
-    assertScriptWaits(
-        "CREATE VIEW fresh AS SELECT query_to_xml('TABLE %other.price', true, true, '') AS prices; CREATE TABLE snapshot AS SELECT prices FROM fresh");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE snapshot AS SELECT query_to_xml('TABLE %other.price', true, true, '')",
+        "CREATE TABLE snapshot AS SELECT prices FROM xml_offer",
+        "CREATE VIEW fresh AS SELECT query_to_xml('TABLE %other.price', true, true, '') AS prices; CREATE TABLE snapshot AS SELECT prices FROM fresh"
+      })
+  void queryInStringArgumentWaitsForWriter(String sqlFormat) throws Exception {
+    assertScriptWaits(sqlFormat);
   }
 
   @Test
@@ -93,6 +90,8 @@ final class ScriptNameResolutionTest {
           .execute(
               "CREATE TABLE report (id BIGINT PRIMARY KEY)",
               "CREATE VIEW offer AS SELECT 1 AS id FROM %s.price".formatted(otherSchema),
+              "CREATE VIEW xml_offer AS SELECT query_to_xml('TABLE %s.price', true, true, '') AS prices"
+                  .formatted(otherSchema),
               "CREATE FUNCTION count_prices() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM %s.price'"
                   .formatted(otherSchema),
               "CREATE FUNCTION fill_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id = count_prices(); RETURN NEW; END'",
