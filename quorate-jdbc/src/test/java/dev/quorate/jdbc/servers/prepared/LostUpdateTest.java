@@ -735,6 +735,13 @@ class LostUpdateTest extends PreparedEngineTest {
     assertConflict(QUERY, CONCURRENT_DEBIT, "CALL set_stock(5, 1)");
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void upsertOfProcedureAfterEmptyResultIsRefused() throws Exception {
+    createProcedure("put_stock", formatUpsert(3));
+    assertConflict(ABSENT_ROW_QUERY, CONCURRENT_INSERT, "CALL put_stock(5, 3)");
+  }
+
   private void createProcedure(String name, String bodySql) throws SQLException {
     database.execute(
         "CREATE PROCEDURE %s(new_quantity INT, stock_id INT) ".formatted(name)
