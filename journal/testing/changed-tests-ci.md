@@ -38,7 +38,7 @@ A busy machine can cause that in any test. With half of the replies delayed by 1
 
 The first gap has no `@ExpectedToFail` test, because one would pass by chance whenever its query timed out or its cached definition expired.
 
-An agent also paused threads at random method entries, for 1 to 150 ms. The newest concurrent tests and the concurrent `@ExpectedToFail` tests of the JDBC wrapper and the starter passed 1 to 10 such runs each.
+An agent also paused threads at random method entries, for 1 to 150 ms. The newest concurrent tests and the concurrent `@ExpectedToFail` tests of the JDBC wrapper and the starter passed at least one such run each, and the tests of the last fixes at least two.
 The older tests' branches on the outcome of a race were read, and none was wrong.
 
 **Second reading.** `PostgresqlPreparedTest` only gained a wait, so it is as strict as before. So is `QueueTicketTest`: each of its two deadlock tests accepts either victim, as the former test did,
