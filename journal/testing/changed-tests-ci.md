@@ -52,4 +52,7 @@ With a pause of 1.5 s before that assertion, 10 of 10 cases failed. The test now
 The first attempt timed out, because `resumeClusterDeliveries` relied on the leader to repeat an unanswered batch, which it did not within 60 s. It now delivers those batches itself, which also closes a race in `LostConnectionTest`.
 
 The same pause was then injected into the 52 JDBC tests that use the database between a failure and their rollback, on PostgreSQL and MariaDB.
-Only `PostgresqlDefinitionTest#preparedWriteIsRefusedBeforeNewTriggerFires` failed too, in 2 of 2 cases. With the same change, 10 of 10 pass. These two changes have had no second reader.
+Only `PostgresqlDefinitionTest#preparedWriteIsRefusedBeforeNewTriggerFires` failed too, in 2 of 2 cases. With the same change, 10 of 10 pass.
+
+A second model read the changes of `ServiceInstance`, `NonTransactionalWriteTest` and `PostgresqlDefinitionTest`. They remove no assertion. Tests that use `ServiceInstance` no longer reach the validation in the database by chance; `DatabaseValidationTest` and the outage tests cover it on purpose.
+It also read `HiddenEffectTest#routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode`, which now expects the refusal at the commit instead of the call, and checks that the rows are unchanged.

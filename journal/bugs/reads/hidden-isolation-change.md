@@ -18,6 +18,9 @@ The holder records that before the statement, because a MySQL procedure keeps it
 
 **Cost.** One query at the next borrow of such a connection. A difference makes the instance treat every level as unknown, as before.
 
+**Two further forms,** found by a model that tested the fix. A PostgreSQL procedure can commit its SET and then fail, so a failure outside a transaction now ends the trust there too (`sameBorrowerReadsNoUndecidedWriteAfterFailedProcedure`).
+On MariaDB, a procedure's last `SET TRANSACTION` applies to the next borrower's transaction, and no variable shows it. That is open, and `nextBorrowerDoesNotInheritTheLevelOfTheNextTransaction` is expected to fail. A `ROLLBACK` before the connection's return would clear it, and was not built.
+
 **Rejected, on paper.** Asking after every modified session would add a round trip to `SET TRANSACTION READ ONLY`, to `setSchema` and to a tenant's `set_config`. It would also miss a failed procedure, and a MySQL procedure's `SET tx_isolation`, neither of which marked the session.
 
-**Open, by reading and without a test.** Dynamic SQL of a trigger is not covered, because every write of its table would pay the query. A borrower whose own routine sets READ UNCOMMITTED is validated as at an unknown level, not as a dirty reader.
+**Open, without a test.** Dynamic SQL of a trigger is not covered, because every write of its table would pay the query. A borrower whose own routine sets READ UNCOMMITTED is validated as at an unknown level, not as a dirty reader; the tester reproduced that.

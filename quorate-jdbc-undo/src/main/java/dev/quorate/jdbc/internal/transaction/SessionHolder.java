@@ -391,12 +391,16 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     mayChangeIsolation = true;
   }
 
-  /** Follows a failed statement, whose changes of settings only PostgreSQL reverts. */
+  /**
+   * Follows a failed statement. Only PostgreSQL reverts its changes of settings, unless a procedure
+   * has committed them, which it can outside a transaction.
+   */
   public void recordStatementFailure(SessionEffects effects) {
     hasFailedIsolationChange |=
         effects.mayChangeIsolation()
             && session != null
-            && !participant.sessions().getDialect().hasTransactionalSettings();
+            && !(participant.sessions().getDialect().hasTransactionalSettings()
+                && isInTransaction());
   }
 
   private boolean isIsolationTrusted() {

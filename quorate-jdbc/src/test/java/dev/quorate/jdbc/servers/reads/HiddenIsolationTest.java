@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement lowers the isolation level of a pooled connection without naming it in a SET. */
 @EnumSource(
@@ -39,6 +40,10 @@ final class HiddenIsolationTest extends UndecidedWriteTest {
               + SET_LEVEL_SQL
               + "READ COMMITTED; SIGNAL SQLSTATE '45000'; END",
           "CREATE PROCEDURE allow_dirty_reads() BEGIN " + SET_LEVEL_SQL + "READ UNCOMMITTED; END");
+    } else {
+      database.execute(
+          "CREATE PROCEDURE lower_and_fail() LANGUAGE plpgsql AS"
+              + " 'BEGIN RESET ALL; COMMIT; RAISE SQLSTATE ''45000''; END'");
     }
     instance =
         new ServiceInstance(
@@ -72,7 +77,6 @@ final class HiddenIsolationTest extends UndecidedWriteTest {
 
   @Test
   void sameBorrowerReadsNoUndecidedWriteAfterFailedProcedure() throws SQLException {
-    assumeTrue(engine.isMysqlFamily());
     try (Connection connection = instance.getDataSource().getConnection()) {
       assertThat(
               catchSqlFailure(() -> executeSql(connection, "CALL lower_and_fail()")).getSQLState())
@@ -89,6 +93,25 @@ final class HiddenIsolationTest extends UndecidedWriteTest {
     }
     try (Connection connection = instance.getDataSource().getConnection()) {
       assertThat(queryString(connection, "SELECT @@tx_isolation")).isEqualTo("REPEATABLE-READ");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nextBorrowerDoesNotInheritTheLevelOfTheNextTransaction() throws SQLException {
+    assumeTrue(engine.isMysqlFamily());
+    database.execute(
+        "CREATE PROCEDURE lower_next_level() SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    String connectionId;
+    try (Connection connection = instance.getDataSource().getConnection()) {
+      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+      connectionId = queryString(connection, "SELECT CONNECTION_ID()");
+      executeSql(connection, "CALL lower_next_level()");
+    }
+    try (Connection connection = instance.getDataSource().getConnection()) {
+      assertNoUndecidedRead(connection);
+      // Only the same physical connection can show the bug.
+      assumeTrue(connectionId.equals(queryString(connection, "SELECT CONNECTION_ID()")));
     }
   }
 
