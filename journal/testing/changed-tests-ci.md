@@ -56,3 +56,10 @@ Only `PostgresqlDefinitionTest#preparedWriteIsRefusedBeforeNewTriggerFires` fail
 
 A second model read the changes of `ServiceInstance`, `NonTransactionalWriteTest` and `PostgresqlDefinitionTest`. They remove no assertion. Tests that use `ServiceInstance` no longer reach the validation in the database by chance; `DatabaseValidationTest` and the outage tests cover it on purpose.
 It also read `HiddenEffectTest#routineCannotWriteOnReadOnlyConnectionOfMysqlInAutoCommitMode`, which now expects the refusal at the commit instead of the call, and checks that the rows are unchanged.
+
+## Two failures of the run at 756a8f33
+
+**`PausedInstanceTest#lateLocalCommitNeverSurvivesAndBlocksNoOtherUndo`** failed in every run on PostgreSQL. [A fix](../bugs/jdbc/metadata-query-opens-transaction.md) calls `setAutoCommit(true)` after the commit, where the harness now pauses too, and the test assumed that only MySQL's branch can have committed at a pause.
+It now reads that from the row on every server. A branch that has committed must still succeed and be undone, and any other must fail exactly if its undo came first.
+
+**`TccFaultTest`** failed once. Its killed instance threw from every method of the store, also from `getResourceName`, which a worker calls to log that failure. Awaitility reported the worker's uncaught exception. The name needs no database, so the harness now returns it.

@@ -57,7 +57,13 @@ final class TccInstance implements AutoCloseable {
 
   /** From now on nothing that the instance does reaches the cluster, the store or the provider. */
   void kill() {
-    beforeStoreAccess = methodName -> throwKilled();
+    beforeStoreAccess =
+        methodName -> {
+          // A worker that logs the failure needs the name, which is no access to the database.
+          if (!methodName.equals("getResourceName")) {
+            throwKilled();
+          }
+        };
     gateway.beforeCall = operation -> throwKilled();
     client.abort();
   }

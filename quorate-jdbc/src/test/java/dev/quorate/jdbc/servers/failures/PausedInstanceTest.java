@@ -94,7 +94,7 @@ class PausedInstanceTest {
         return;
       }
       PhaseTwoBatch.Undo undo = createUnvotedUndo(transaction);
-      boolean hasCommitted = commitsWithUndoRecord() && readQuantity(rowId) == 9;
+      boolean hasCommitted = readQuantity(rowId) == 9;
 
       boolean isUndone = isApplied(healthy.applyBatch(createBatch(TERM, undo, otherUndo)));
       assertThat(readQuantity(otherRowId)).isEqualTo(10);
