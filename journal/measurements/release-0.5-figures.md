@@ -3,7 +3,7 @@
 Every run of the last series, alternating with release 0.4 (56d60d96), with one new seed for each pair. All ran on 32 virtual AMD EPYC cores that ran nothing else, over loopback without TLS, with three replicas that sync their logs.
 Steal is the CPU time that the host took during a run. No run was repeated to replace its result, and none had a safety violation.
 
-The release's product code is that of 6724ca4c. The earlier 25a6d331 differs from it only in which tables a migration guards.
+The series with 0.4 measured 6724ca4c, and 25a6d331, which differs from it only in which tables a migration guards. [The later fixes](#the-later-fixes) were compared with 6724ca4c's product code.
 
 **The host disturbed eight of the twelve runs, and those of 0.4 more.** So the ratios of the medians overstate the gain of 0.5.
 
@@ -61,6 +61,19 @@ In the first run of 6724ca4c with undo records, the services also refused 14,842
   Across series, the undisturbed run of 0.5 is 12% below the 1,940/s that 0.4 had in its own, while undo records reached their earlier rate in the same run. Round trips and waits did not rise. The cause was not traced.
 - **The SQLite peak shows no cost relative to 0.4.** The median is 10% below the 24,473/s of [82029cb1](speed-work-0.5.md#saturation), but that is another series. The undisturbed run of 0.4 is also 7% below its undisturbed run there, where that pair differed by a factor of 1.33.
   A loss of a few percent, from the later fixes or from [the removed pacing](../decisions/runtime/path-delay.md#why-it-was-removed), would not show in these runs.
+
+## The later fixes
+
+The same Spring command alternated between 8f370e5d, which has the product code of 6724ca4c, and 840a3266, the release's last change of the product. Cells list the seeds 130201; 130202; 130203, with the median in bold. No run had a violation or an unknown outcome.
+
+| | Undo records, 8f370e5d | Undo records, 840a3266 | Prepared mode, 8f370e5d | Prepared mode, 840a3266 |
+|---|---|---|---|---|
+| Highest rate (/s) | 1,710; **2,130**; 2,210 | **2,170**; 2,230; 2,040 | 1,540; 1,670; **1,610** | **1,610**; 1,750; 1,580 |
+| p99 at that rate (ms) | 291; **105**; 103 | 259; 107; **109** | 374; 831; **419** | 123; 295; **125** |
+| p99 at 320/s (ms) | 41.1; 27.8; **31.1** | **29.8**; 27.2; 31.5 | 47.7; 41.2; **43.1** | **43.0**; 38.8; 46.7 |
+
+The host took 209, 31 and 18 s from the runs of 8f370e5d, and 18, 7 and 22 s from the others. The rates overlap, so neither a cost nor a gain shows.
+The example has no upsert after an empty result and calls no procedure, so this does not time those new checks. The SQLite peak was not measured again.
 
 ## Not run in this series
 
