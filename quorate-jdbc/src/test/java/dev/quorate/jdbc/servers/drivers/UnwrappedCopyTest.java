@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.Engine;
@@ -26,6 +28,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,15 +167,26 @@ final class UnwrappedCopyTest extends UndecidedWriteTest {
       CopyIn operation = getManager(connection).copyIn(IMPORT_SQL);
       wrapped.executeAsync(writer, "DELETE FROM stock WHERE id = 1").join();
       writeRow(operation, "1,77,1\n");
-      CompletableFuture<Void> rollback =
-          CompletableFuture.runAsync(
-              () -> {
-                createWait().until(() -> wrapped.readStatus().waiterCount() > 0);
-                writer.rollback();
+      AtomicBoolean hasFoundWriter = new AtomicBoolean();
+      // Rolls back once endCopy has found the writer. Polling could miss its wait of at most 2 s.
+      wrapped
+          .getInstance()
+          .setCoordinatorInterceptor(
+              (method, arguments, invocation) -> {
+                Object result = invocation.call();
+                if (method.getName().equals("checkAsync")
+                    && !hasFoundWriter.get()
+                    && ((CompletableFuture<?>) result).join() instanceof CheckResult reply
+                    && reply.getReadStatus() == ReadStatus.UNDECIDED) {
+                  hasFoundWriter.set(true);
+                  CompletableFuture.runAsync(writer::rollback, task -> new Thread(task).start())
+                      .join();
+                }
+                return result;
               });
 
       assertSerializationFailure(operation::endCopy);
-      rollback.join();
+      assertThat(hasFoundWriter).isTrue();
     }
 
     wrapped.waitUntilSettled();
