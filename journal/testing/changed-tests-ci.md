@@ -63,3 +63,18 @@ It also read `HiddenEffectTest#routineCannotWriteOnReadOnlyConnectionOfMysqlInAu
 It now reads that from the row on every server. A branch that has committed must still succeed and be undone, and any other must fail exactly if its undo came first.
 
 **`TccFaultTest`** failed once. Its killed instance threw from every method of the store, also from `getResourceName`, which a worker calls to log that failure. Awaitility reported the worker's uncaught exception. The name needs no database, so the harness now returns it.
+
+**Second reading.** Both changes are right. `PausedInstanceTest` keeps every assertion, and its expectation differs only at a pause after PostgreSQL's commit. A row that committed without its undo record would still fail the final check of the quantity.
+One check of its coverage is weaker on PostgreSQL: the new pause alone can supply the successful branch that `branchResults` requires. The loop still pauses before the commit too, and `idleTimeoutEndsPausedTransactions` requires that pause.
+`JdbcTccStore.getResourceName` returns a field, so a killed `TccInstance` still reaches no database.
+
+## A third test that ended a thread, and a missed wait
+
+**`SharedResultTest#futureThatOwnTaskCompletesFollowsTheOutcome`** was the only other source of an uncaught exception in the logs of the full runs. If its task ran between the rollback and the error report, `setResult` threw "The transaction has ended before its begin", because the deferred begin was never sent.
+The handler then timed out after 20 s, which also gave the expected status 500. So 5 of 8 recorded cases passed without testing the result.
+The test now sends the begin, forces each of the three orders, and asserts that its task has finished. A first attempt forced only the other two orders, and so passed without the begin too.
+
+The search also read the tests' plain threads and the starter tests' calls of `execute`, and found no other source. The logs can miss one, because Awaitility replaces the handler that prints the exception.
+
+**`UnwrappedCopyTest#importThatObstructsAnUndoIsRolledBack`** polled for a wait that lasts 2 s, and failed with a stall of 3.5 s before the poll. An interceptor now rolls the writer back when the import's check first finds it undecided, which is just before that wait instead of during it.
+The import fails with the same error after the same 2 s. The test passes with a stall of 3.5 s before the check or before the rollback.

@@ -692,19 +692,55 @@ class SharedResultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"future", "stage"})
-  void futureThatOwnTaskCompletesFollowsTheOutcome(String kind) throws Exception {
+  @CsvSource({
+    "future, before-rollback",
+    "future, after-rollback",
+    "future, after-error",
+    "stage, before-rollback",
+    "stage, after-rollback",
+    "stage, after-error",
+  })
+  void futureThatOwnTaskCompletesFollowsTheOutcome(String kind, String timing) throws Exception {
+    CountDownLatch taskRelease = new CountDownLatch(1);
+    CountDownLatch taskEnd = new CountDownLatch(1);
+    ThrowingConsumer<String> releaseTaskAt =
+        phase -> {
+          if (phase.equals(timing)) {
+            taskRelease.countDown();
+            waitForLatch(taskEnd);
+          }
+        };
     Handler completingHandler =
         unused -> {
           Job job = new Job();
-          Executor executor = application.getBean("applicationTaskExecutor", Executor.class);
+          Runnable task =
+              () -> {
+                assertThatCode(() -> waitForLatch(taskRelease)).doesNotThrowAnyException();
+                job.completeResults();
+                taskEnd.countDown();
+              };
+          Transactions.Work submission =
+              () -> {
+                // Sends the deferred begin. Without it, completeResults throws after the rollback.
+                var unusedId = TransactionContext.getCurrent().getTransactionId();
+                application.getBean("applicationTaskExecutor", Executor.class).execute(task);
+                releaseTaskAt.accept("before-rollback");
+              };
           job.runTransaction(
-              () -> transactions.runAndFail(() -> executor.execute(job::completeResults)));
-          waitForLatch(job.completion);
+              () -> {
+                try {
+                  transactions.runAndFail(submission);
+                } finally {
+                  releaseTaskAt.accept("after-rollback");
+                }
+              });
+          releaseTaskAt.accept("after-error");
           return selectResult(job, kind);
         };
 
     assertThat(fetchResponse("result", completingHandler).statusCode()).isEqualTo(500);
+    // A timeout of waitForLatch in the handler also gives status 500.
+    assertThat(taskEnd.getCount()).as("count of taskEnd").isZero();
   }
 
   @Test
