@@ -90,7 +90,7 @@ Before the last changes of the repair, the first failures were seeds 14, 23 and 
 ## Mistakes of the harness
 
 - A follower applies an entry before it has synced it, and a slow disk outlasts its fault. Backups then lacked outcomes that the oracle required.
-- A delayed message of a lost group arrived after the restore. No real connection survives that.
+- A delayed message of a lost group arrived after the restore. No real connection survives that. The wait of 3 s against it is [too short for seeds 63010086 and 63019067](final-checks-0.5.md#seeds-63010086-and-63019067-messages-that-outlive-a-restore), which still fail.
 - A backup waited for the state's applied index, which stays 0 after a snapshot of an idle group.
 
 ## Not covered
