@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** The quick set of seeds. Reproduce a failure with {@code quorate simulate --seed N --trace}. */
@@ -68,6 +69,13 @@ class SimulationTest {
   @Test
   void lossOfAnInstallationDuringALeadershipTransferIsAttributed() {
     assertThat(Simulation.runCombinedSeed(62_006_604, null).failure()).isEmpty();
+  }
+
+  /** The simulated network delivers a frame to a restarted process, which no connection can. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void frameThatPrecedesARestoreIsDropped() {
+    assertThat(Simulation.runCombinedSeed(63_010_086, null).failure()).isEmpty();
   }
 
   @ParameterizedTest
