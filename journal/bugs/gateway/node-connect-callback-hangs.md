@@ -9,3 +9,5 @@
 **Fix.** It throws `INVALID_REQUEST`. Calling the callback would suggest that TypeORM is supported, whose `save` reloads the row and so defeats the check for lost updates.
 
 **Test.** "connect with a callback throws" in `conformance.test.ts`.
+
+**Cost.** None for a call without a callback.

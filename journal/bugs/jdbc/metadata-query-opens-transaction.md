@@ -9,3 +9,5 @@
 **Fix.** `Session.endTransaction` returns pgJDBC to autocommit mode. The driver sends nothing for that, except on a read-only connection with `readOnlyMode=always`.
 
 **Test.** `DriverTransactionTest`, which reads 20 instead of 25 without the fix.
+
+**Cost.** No round trip, apart from that read-only case.
